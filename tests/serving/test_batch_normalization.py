@@ -28,7 +28,7 @@ def test_losses_in_evaluation_mode_protect_the_served_model():
 
 
 def test_losses_in_training_mode_cannot_decide_for_both_kinds_of_firmware():
-    """Two fleets train alike, so they send the same updates and losses.
+    """Two fleets train alike, so they send the same updates, with or without the same losses.
 
     One predicts with the running statistics, and the other with those of each batch.
     """

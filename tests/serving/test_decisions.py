@@ -256,3 +256,27 @@ def test_large_losses_of_a_minority_do_not_widen_the_tolerance_of_the_median_dev
 
     decision = GateDriver(FLEET, get_loss).run_trial()
     assert (decision.reason, decision.group) == ("group_worse", "majority")
+
+
+@pytest.mark.parametrize(("fast_ratio", "is_served"), [(1.1, True), (3.0, False)])
+def test_fitted_cohort_may_give_back_a_little_for_a_large_gain_of_another(fast_ratio, is_served):
+    def get_loss(validator, version):
+        return [1, 0.01, 0.01 * fast_ratio][version] if validator.cohort else [1, 1, 0.5][version]
+
+    driver = GateDriver(create_validators(200, "fast", cohort="fast") + FLEET[:300], get_loss)
+    driver.run_trial()
+    driver.run_trial()
+    assert driver.served_versions == [0, 1, 2][: 2 + is_served]
+
+
+def test_reports_that_are_lost_by_chance_do_not_hold_a_trial_until_the_timeout():
+    validators = create_validators(2700) + create_validators(300, "lost", latency_seconds=math.inf)
+    driver = GateDriver(validators, lambda _, version: 1.0 + version)
+    driver.check_in(validators[0])
+    driver.run_fleet(2 * HOUR, check_in_seconds=0.5, version_seconds=60)
+    first_index, durations = driver.gate.decision_count, []
+    while driver.gate.decision_count < first_index + 12:
+        driver.run_fleet(10, check_in_seconds=0.5, version_seconds=5)
+        if (trial := driver.gate.trial) is not None:
+            durations.append(driver.now_seconds - trial.start_time_seconds)
+    assert max(durations) < 300

@@ -8,9 +8,6 @@ from tests.support.validation import GateDriver, Validator, create_validators
 
 FLEET = create_validators(300)
 HOUR_SECONDS, DAY_SECONDS = 3600, 86400
-_UNRETRIED_REQUESTS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="they look like slow devices that check in together"
-)
 
 
 def create_driver(loss_factor=0.9, **options):
@@ -113,7 +110,7 @@ def test_lost_request_does_not_stop_later_trials():
 
 @pytest.mark.parametrize(
     ("lost_count", "is_retried"),
-    [(4, True), (32, True), (4, False), pytest.param(32, False, marks=_UNRETRIED_REQUESTS)],
+    [(4, True), (32, True), (4, False), (32, False)],
 )
 def test_lost_requests_do_not_delay_the_open_trial(lost_count, is_retried):
     driver = GateDriver(create_validators(3000, latency_seconds=0), lambda _, version: 0.5**version)
@@ -160,8 +157,10 @@ def test_repeated_check_in_ends_the_wait_for_a_request():
     driver.announce_validators()
     driver.publish_version()
     device_ids = [f"lost-{index}" for index in range(16)]
-    for device_id in device_ids:
+    for index, device_id in enumerate(device_ids):
         driver.apply_record(records.ValidationRequestRecord(driver.now_seconds, device_id))
+        if index % 4 == 3:  # An unbroken series would count as lost in a crash.
+            driver.check_in(fleet[index])
     driver.run_fleet(700)
     assert not driver.gate.decision_count
     for device_id in device_ids:

@@ -96,6 +96,10 @@ def select_updates(
         for version in np.unique(rows["base_version"]).tolist()
         if (probe := versions[version].probe if version >= first_version else old_probe)
     }
+    base_probes |= dict.fromkeys(
+        rows["base_version"][rows["base_version"] <= inputs.diverged_version].tolist(),
+        _UNKNOWN_PROBE,
+    )
     return Selection(
         schema=metadata.schema,
         settings=metadata.settings,

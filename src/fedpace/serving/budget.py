@@ -8,14 +8,16 @@ from fedpace.serving.state import Comparison, Estimate, ServingGate
 
 _HOUR_SECONDS = 3600.0
 # The fleet is asked for at most this many validations per age of the gate: 1,000 an hour at the
-# age of one hour, and 6 at the age of a week.
-_VALIDATIONS_PER_AGE = 1000
+# age of one hour, and 6 at the age of a week. In a large fleet, it is one per this many devices.
+_MIN_VALIDATIONS_PER_AGE, _MAX_VALIDATIONS_PER_AGE, _DEVICES_PER_VALIDATION = 1000, 10_000, 3
+_TRIALS_PER_AGE = 32
 MAX_VALIDATION_COUNT = 512  # Per trial.
 _RESTART_GAIN_RATIO = 0.2  # A gain of this size resets the age; a smaller one, proportionally.
 
 # With n probes per trial and a share s of the jobs, training takes 1 + s times as long, and the
 # served model is n / (2 s) jobs behind. After j jobs, s = sqrt(n / (2 j)) minimizes the sum.
 _PROBE_SCALE, _MIN_PROBE_SHARE, _MAX_PROBE_SHARE = 32, 0.05, 0.3
+_CHEAP_PROBE_SHARE = 0.1
 _MAX_JOBS_PER_DEVICE = 4  # A small fleet would otherwise take days to follow a drift.
 _MAX_PROBE_DEBT = 128  # Beyond it, an open trial gets only its share of the jobs.
 _MAX_PROBE_COUNT, _UPDATES_PER_PROBE = 1536, 64  # Per trial.
@@ -34,8 +36,18 @@ def start_trial(gate: ServingGate, evidence: Evidence, now_seconds: float) -> in
     return MAX_VALIDATION_COUNT if is_paid else 0
 
 
+def compute_affordable_count(gate: ServingGate) -> int:
+    """Return the validations that a trial asks for at once. Small gains need large samples."""
+    return (_get_validations_per_age(gate) - _MIN_VALIDATIONS_PER_AGE) // _TRIALS_PER_AGE
+
+
+def _get_validations_per_age(gate: ServingGate) -> int:
+    count = gate.device_count // _DEVICES_PER_VALIDATION
+    return min(max(count, _MIN_VALIDATIONS_PER_AGE), _MAX_VALIDATIONS_PER_AGE)
+
+
 def charge_validation(gate: ServingGate, settings: ValidationSettings, now_seconds: float) -> None:
-    gate.next_trial_seconds += gate.get_age_seconds(now_seconds) / _VALIDATIONS_PER_AGE
+    gate.next_trial_seconds += gate.get_age_seconds(now_seconds) / _get_validations_per_age(gate)
     # Unused requests accumulate for an hour.
     paid_seconds = max(now_seconds - _HOUR_SECONDS, gate.budget_time_seconds)
     gate.budget_time_seconds = paid_seconds + _HOUR_SECONDS / settings.max_reports_per_hour
@@ -65,10 +77,18 @@ def reduce_age(gate: ServingGate, accepted: Estimate, now_seconds: float) -> Non
 def charge_updates(gate: ServingGate, update_count: int, probe_count: int) -> None:
     """`update_count` includes the probes."""
     gate.update_count += update_count
-    job_count = max(1, min(gate.update_count, _MAX_JOBS_PER_DEVICE * gate.device_count))
-    share = max(_MIN_PROBE_SHARE, min(math.sqrt(_PROBE_SCALE / job_count), _MAX_PROBE_SHARE))
-    credit = gate.probe_credit + share * update_count - probe_count
+    credit = gate.probe_credit + _compute_probe_share(gate) * update_count - probe_count
     gate.probe_credit = min(credit, _MAX_PROBE_DEBT / 2)
+
+
+def are_probes_cheap(gate: ServingGate) -> bool:
+    """Return whether a round trip delays the served model more than some surplus probes do."""
+    return gate.probe_credit > 0 and _compute_probe_share(gate) < _CHEAP_PROBE_SHARE
+
+
+def _compute_probe_share(gate: ServingGate) -> float:
+    job_count = max(1, min(gate.update_count, _MAX_JOBS_PER_DEVICE * gate.device_count))
+    return max(_MIN_PROBE_SHARE, min(math.sqrt(_PROBE_SCALE / job_count), _MAX_PROBE_SHARE))
 
 
 def delay_probes(gate: ServingGate) -> None:

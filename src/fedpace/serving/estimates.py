@@ -25,6 +25,8 @@ _MIN_ARM_COUNT = 3
 _NORM_INFLUENCE_RATIO = 3.0
 _MAX_GAIN = 2.0  # Of a loss's regression on the device's usual loss.
 _TAIL_QUANTILE = 0.97
+# By chance, a minority with large losses can be half of a small arm, but hardly two thirds.
+_TYPICAL_QUANTILE = 1 / 3
 _CUT_GAIN_SHARE = 0.1
 _POOLING_DECAY = 0.9
 
@@ -49,7 +51,9 @@ class LossChange(NamedTuple):
     limited: Mean
     unlimited: Mean
     estimate: Estimate
-    served_median: float
+    # The typical device's loss under the served weights, and its change.
+    typical_loss: float
+    typical_difference: float
     # With the largest gains cut off. They widen the interval, but make no regression likelier.
     pessimistic: Mean
 
@@ -63,6 +67,7 @@ class SlopeChange(NamedTuple):
     mean: Mean
     typical: Mean
     pessimistic: Mean  # As in LossChange.
+    is_contested: bool = False  # A suspect minority has most of the gain; `typical` is the rest.
 
 
 class LossPair(NamedTuple):
@@ -132,6 +137,7 @@ def estimate_paired_losses(pairs: Sequence[LossPair]) -> LossChange:
         compute_mean(differences, weights),
         estimate,
         served_median,
+        estimate.median_difference,
         _cut_gains(differences, weights),
     )
 
@@ -147,8 +153,9 @@ def estimate_arm_losses(
     magnitudes = [[abs(item.value) for item in arm] for arm in arms]
     limit = _INFLUENCE_RATIO * max(compute_quantile(values, 0.8) for values in magnitudes)
     limited, served_loss = _compare_arms(arms, limit or MAX_LOSS)
-    before, after = (
-        compute_quantile([item.value for item in arm], 0.5, [item.weight for item in arm])
+    before, after, typical_before, typical_after = (
+        compute_quantile([item.value for item in arm], share, [item.weight for item in arm])
+        for share in (0.5, _TYPICAL_QUANTILE)
         for arm in arms
     )
     estimate = Estimate(
@@ -160,7 +167,8 @@ def estimate_arm_losses(
         worse_count=0,
     )
     unlimited = _compare_arms(arms, MAX_LOSS)[0]
-    return LossChange(limited, unlimited, estimate, before, unlimited)
+    difference = typical_after - typical_before
+    return LossChange(limited, unlimited, estimate, typical_before, difference, unlimited)
 
 
 def estimate_slopes(arms: Sequence[Sequence[ArmValue]]) -> SlopeChange | None:
@@ -180,12 +188,18 @@ def estimate_slopes(arms: Sequence[Sequence[ArmValue]]) -> SlopeChange | None:
     return SlopeChange(mean, typical, pessimistic)
 
 
-def compute_tail_ratio(losses: Sequence[float]) -> float:
-    """Return the mean magnitude over the median one. It is large if a minority holds the loss."""
+def compute_tail_mean(losses: Sequence[float]) -> float:
+    """Return the mean magnitude, with a limit that only single outliers exceed."""
     magnitudes = list(map(abs, losses)) or [0.0]
     median = compute_quantile(magnitudes, 0.5)
     limit = min(compute_quantile(magnitudes, _TAIL_QUANTILE), _ABSURD_RATIO * median)
-    return compute_mean([min(item, limit) for item in magnitudes]).value / median if median else 1.0
+    return compute_mean([min(item, limit) for item in magnitudes]).value
+
+
+def compute_tail_ratio(losses: Sequence[float]) -> float:
+    """Return the mean magnitude over the median one. It is large if a minority holds the loss."""
+    median = compute_quantile(list(map(abs, losses)) or [0.0], 0.5)
+    return compute_tail_mean(losses) / median if median else 1.0
 
 
 def pool_changes(

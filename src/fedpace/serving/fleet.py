@@ -16,7 +16,10 @@ _RARE_SHARE = 0.05
 _OFFLINE_GAP_RATIO = 3.0
 # Slow devices are alike if no clusters have a deficit of them, or of the others, with this score.
 _MIN_SLOW_COUNT, _DEFICIT_RATIO, _MAX_DEFICIT_SCORE = 40, 0.6, 2.0
-_DELAY_QUANTILES = (0.5, 0.8, 0.95)
+_DELAY_QUANTILES = (0.15, 0.5, 0.8, 0.95)
+# If the median device is slower than this share of `max_gap_seconds`, and the fastest ones are
+# this many times faster than it, only those count as fast.
+_MAX_FAST_DELAY_SHARE, _FAST_DELAY_RATIO = 1 / 8, 4.0
 
 
 class FleetView(NamedTuple):
@@ -29,6 +32,8 @@ class FleetView(NamedTuple):
     long_gap_share: float  # Of the fleet: the devices with `SlowClasses.long_gap_seconds`.
     are_slow_devices_alike: bool  # Whether their updates are spread as those of the others are.
     unknown_share: float  # Those whose first job is lost, or slower than nearly all finished ones.
+    fast_share: float  # Those below `SlowClasses.medium_delay_seconds`.
+    max_delay_seconds: float  # Nearly all finished jobs were shorter.
 
 
 def describe_fleet(census: Census, now_seconds: float, max_gap_seconds: float) -> FleetView:
@@ -42,7 +47,13 @@ def describe_fleet(census: Census, now_seconds: float, max_gap_seconds: float) -
     # Half of the quantile also covers the jitter of those devices' check-ins.
     long_gap_seconds = _compute_quantiles(gaps, [1 - _RARE_SHARE])[0] / 2
     delays = rows["delay_seconds"][is_online & has_uploaded]
-    medium_seconds, slow_seconds, max_seconds = _compute_quantiles(delays, _DELAY_QUANTILES)
+    fast_seconds, medium_seconds, slow_seconds, max_seconds = _compute_quantiles(
+        delays, _DELAY_QUANTILES
+    )
+    is_mostly_slow = medium_seconds > max(
+        _MAX_FAST_DELAY_SHARE * max_gap_seconds, _FAST_DELAY_RATIO * fast_seconds
+    )
+    medium_seconds = fast_seconds if is_mostly_slow else medium_seconds
     unknown_count = _count_true(is_online & ~has_uploaded & (ages > max_seconds))
     can_validate = panel.has_trait(rows, Trait.VALIDATES)
     return FleetView(
@@ -62,6 +73,8 @@ def describe_fleet(census: Census, now_seconds: float, max_gap_seconds: float) -
             ],
         ),
         unknown_share=unknown_count / max(unknown_count + len(delays), 1),
+        fast_share=_DELAY_QUANTILES[0 if is_mostly_slow else 1],
+        max_delay_seconds=max_seconds,
     )
 
 

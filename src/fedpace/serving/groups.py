@@ -15,6 +15,7 @@ from fedpace.serving.estimates import (
     compute_mean,
     estimate_paired_losses,
 )
+from fedpace.serving.loss_level import compute_fleet_loss
 from fedpace.serving.state import Estimate, GroupHistory, Invitation, Observation, ServingGate
 
 MAJORITY_GROUP = "majority"
@@ -26,10 +27,13 @@ _SLOWEST_CLASS = "speed:slow"
 GROUP_REPORT_COUNT = 6
 _HISTORY_LENGTH, _MIN_HISTORY_LENGTH = 16, 3
 _WORSE_NORMAL_VALUE = 2.2
+_KEPT_GAIN_SHARE = 0.75  # Of `GroupHistory.best_change`.
 # If the mean loss is this multiple of the median, a minority's data decides it, and may be wrong.
 _DOMINANCE_RATIO, _MAX_MEDIAN_RATIO = 30.0, 1.7
 # Fitting wrong data costs the others about what the mean gains. Learning a rare class costs less.
 _MAX_COST_SHARE = 0.25
+# Wrong data cannot be fitted, so its loss falls by less than this share.
+_MIN_LEARNED_SHARE = 0.1
 # Each further trial is another chance for noise to make that cost look small enough.
 _GAIN_NORMAL_VALUE = 3.0
 
@@ -87,6 +91,24 @@ def find_harmed_group(
     return None
 
 
+def find_repaying_groups(
+    gate: ServingGate, estimates: dict[str, Estimate], overall: Estimate
+) -> set[str]:
+    """Return the groups that only give back a part of their gains, for a larger gain of the fleet.
+
+    Fast devices are fitted first. Learning the slow ones then costs them a little, and refusing
+    that would ignore the slow ones. A group that ends above the fleet's loss gives nothing back.
+    """
+    return {
+        name
+        for name, estimate in estimates.items()
+        if (history := gate.groups.get(name)) is not None
+        and estimate.candidate_loss < overall.candidate_loss
+        and 0 < estimate.difference < -overall.difference
+        and _sum_changes(history, estimate)[0] < _KEPT_GAIN_SHARE * history.best_change
+    }
+
+
 def list_unclear_cohorts(
     gate: ServingGate, estimates: dict[str, Estimate], tolerance: float, *, is_waiting_free: bool
 ) -> list[str]:
@@ -132,7 +154,14 @@ def find_silent_regressing_group(
 
 def is_majority_harmed(gate: ServingGate, change: LossChange) -> bool:
     """Return whether a minority's dominant loss falls at a high cost to the median device."""
-    return gate.median_ratio * _compute_median_ratio(change) > _MAX_MEDIAN_RATIO
+    return gate.median_ratio * _compute_median_ratio(gate, change) > _MAX_MEDIAN_RATIO
+
+
+def is_cost_justified(change: LossChange) -> bool:
+    """Return whether the mean loss clearly falls by far more than the typical device's rises."""
+    least_gain = -change.unlimited.get_upper_bound(_GAIN_NORMAL_VALUE)
+    is_learned = least_gain >= _MIN_LEARNED_SHARE * abs(change.estimate.served_loss)
+    return is_learned and 0 < change.typical_difference <= _MAX_COST_SHARE * least_gain
 
 
 def record_report(
@@ -151,24 +180,25 @@ def record_report(
 def record_acceptance(
     gate: ServingGate, change: LossChange, estimates: dict[str, Estimate]
 ) -> None:
-    gate.median_ratio = max(1.0, gate.median_ratio * _compute_median_ratio(change))
+    gate.median_ratio = max(1.0, gate.median_ratio * _compute_median_ratio(gate, change))
     for name, estimate in estimates.items():
         if (history := gate.groups.get(name)) is not None:
             history.accepted_change, history.accepted_variance = _sum_changes(history, estimate)
+            history.best_change = min(history.best_change, history.accepted_change)
 
 
 def reset_accepted_changes(gate: ServingGate) -> None:
     gate.median_ratio = 1.0
     for history in gate.groups.values():
-        history.accepted_change = history.accepted_variance = 0.0
+        history.accepted_change = history.accepted_variance = history.best_change = 0.0
 
 
-def _compute_median_ratio(change: LossChange) -> float:
+def _compute_median_ratio(gate: ServingGate, change: LossChange) -> float:
     """Return the median device's new loss over its old one where that is limited, or else 1."""
-    median, cost = change.served_median, change.estimate.median_difference
-    is_dominated = 0 < _DOMINANCE_RATIO * median < change.estimate.served_loss
-    least_gain = -change.unlimited.get_upper_bound(_GAIN_NORMAL_VALUE)
-    if not is_dominated or 0 < cost <= _MAX_COST_SHARE * least_gain:
+    median, cost = change.typical_loss, change.typical_difference
+    # Each trial is a chance to miss that minority, so the ordinary updates' losses count too.
+    fleet_loss = max(change.estimate.served_loss, compute_fleet_loss(gate))
+    if not 0 < _DOMINANCE_RATIO * median < fleet_loss or is_cost_justified(change):
         return 1.0
     return 1 + cost / median
 

@@ -6,7 +6,6 @@ import numpy as np
 
 from fedpace.ledger.devices import compute_device_key
 from fedpace.ledger.records import (
-    DecisionReason,
     EvaluationRecord,
     EvaluationStartRecord,
     Evidence,
@@ -23,13 +22,14 @@ from fedpace.serving import budget, groups, requests, trials, usage
 from fedpace.serving.census import panel
 from fedpace.serving.estimates import limit_loss
 from fedpace.serving.hook import has_valid_verdict, record_evaluation
+from fedpace.serving.loss_level import record_losses
 from fedpace.serving.state import (
-    CANDIDATE_ARM,
+    INITIAL_STRICTNESS,
     MAX_STRICTNESS,
-    SERVED_ARM,
     Candidate,
     GroupHistory,
     Invitation,
+    LossLevel,
     Observation,
     ServingGate,
     get_invitation_key,
@@ -43,8 +43,6 @@ _MAX_USUAL_LOSS_COUNT, _USUAL_LOSS_WINDOW = 1024, 3
 _MAX_SILENT_GAP_SHARE = 0.05
 # Of `maximum_interval_seconds`: when validators that have never reported get another chance.
 _RETRY_RATIO = 5
-_DIVERGED_RATIO = 4.0
-_RECENT_LOSS_COUNT = 256
 _MIN_WORK_FRACTION = 1e-6  # A smaller one can be 0 as a float32.
 _MAX_IDLE_EXPIRY_COUNT = 32
 _CLASS_SLOPE_COUNT = 32  # Versions.
@@ -61,6 +59,9 @@ def apply_publication(state: LedgerState, record: PublicationRecord, rows: Rows)
     _count_silence(metadata)
     if gate.should_restore:
         budget.delay_probes(gate)
+        # The weights that earlier trials refused are gone.
+        gate.recent_losses, gate.loss_level = [], LossLevel()
+        gate.strictness = min(gate.strictness, INITIAL_STRICTNESS)
     if record.is_trial_lost or gate.should_restore:
         trials.cancel_trial(metadata)
     if metadata.census.absence is not None:
@@ -230,14 +231,15 @@ def _record_updates(state: LedgerState, record: PublicationRecord, rows: Rows) -
     """Record the answers to probes, and the losses of the other updates."""
     gate = state.metadata.serving
     if not requests.can_probe(state.metadata):
-        gate.usual_losses, gate.recent_losses = {}, []
+        gate.usual_losses, gate.recent_losses, gate.loss_level = {}, [], LossLevel()
         return
     applied = rows.compress(
         np.frombuffer(record.resolutions, RESOLUTION_DTYPE)["outcome"] == Outcome.APPLIED.value
     )
     is_probe = np.zeros(len(applied), np.bool_)
     is_probe[[index for index, _ in record.probe_slopes]] = True
-    budget.charge_updates(gate, len(applied), len(record.probe_slopes))
+    is_counted = applied["base_version"] > gate.diverged_version
+    budget.charge_updates(gate, int(is_counted.sum()), int((is_counted & is_probe).sum()))
     if (trial := gate.get_trial(Evidence.PROBES)) is not None:
         for index, count, slope in record.class_slopes:
             slopes = trial.class_slopes.setdefault(index, [])
@@ -245,9 +247,8 @@ def _record_updates(state: LedgerState, record: PublicationRecord, rows: Rows) -
     if record.probe_slopes:
         _record_probes(state, applied, record.probe_slopes)
     reported = applied[~is_probe & np.isfinite(applied["training_loss"])]
-    columns = reported[-_RECENT_LOSS_COUNT:][["delay_seconds", "training_loss"]].tolist()
-    gate.recent_losses += [(delay_seconds, limit_loss(loss)) for delay_seconds, loss in columns]
-    del gate.recent_losses[:-_RECENT_LOSS_COUNT]
+    age_seconds = state.time_seconds - (gate.first_device_seconds or 0.0)
+    record_losses(gate, reported[["delay_seconds", "training_loss"]].tolist(), age_seconds)
     if len(state.devices) > _MAX_USUAL_LOSS_COUNT:
         gate.usual_losses = {}
         return
@@ -283,11 +284,10 @@ def _record_probes(
         loss = limit_loss(loss) if math.isfinite(loss := float(row["training_loss"])) else None
         invitation.observation = Observation(
             float(row["arrival_time_seconds"]) - invitation.time_seconds,
-            loss if invitation.arm == SERVED_ARM else None,
-            loss if invitation.arm == CANDIDATE_ARM else None,
-            None if slope is None else limit_loss(slope / work_fraction),
-            limit_loss(float(norms[index]) / work_fraction),
-            work_fraction,
+            slope=None if slope is None else limit_loss(slope / work_fraction),
+            norm=limit_loss(float(norms[index]) / work_fraction),
+            work_fraction=work_fraction,
+            training_loss=loss,
         )
         if trial is not None and is_open:
             trial.report_count += 1
@@ -320,16 +320,6 @@ def _forget_validators(gate: ServingGate) -> None:
     gate.has_reports = gate.has_asked = False
 
 
-def _has_training_diverged(gate: ServingGate) -> bool:
-    """Training that is far worse than the served weights rarely recovers by itself."""
-    return any(
-        item.reason == DecisionReason.WORSE
-        and item.evidence == Evidence.PROBES
-        and item.candidate_loss > _DIVERGED_RATIO * item.served_loss > 0
-        for item in gate.decisions[-1:]
-    )
-
-
 def _update_step_inputs(state: LedgerState) -> None:
     """Only records that also invalidate a step in progress may change what a step reads."""
     metadata, gate = state.metadata, state.metadata.serving
@@ -344,7 +334,9 @@ def _update_step_inputs(state: LedgerState) -> None:
     if metadata.timeline is not None:
         gate.stale_count = metadata.timeline.stale_count
     gate.next_arm, trial = None, gate.get_trial(Evidence.PROBES)
-    gate.should_restore = trial is not None and _has_training_diverged(gate)
+    gate.should_restore = trial is not None and requests.needs_restore(metadata)
+    if gate.should_restore:  # Jobs on the diverged weights would make the restored ones diverge.
+        gate.diverged_version = state.version
     # Every other version trains, so the policy's measurements of the fleet continue.
     if trial is not None and not gate.should_restore and state.get_current_entry().probe is None:
         gate.next_arm = budget.select_arm(gate, trial)

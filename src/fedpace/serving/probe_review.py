@@ -8,24 +8,24 @@ import math
 
 from fedpace.ledger.records import DecisionReason
 from fedpace.serving import groups
+from fedpace.serving.arms import estimate_arm_slopes, have_norms_fallen, list_losses
 from fedpace.serving.estimates import (
-    ArmValue,
     LossChange,
     SlopeChange,
     compute_quantile,
     compute_tail_ratio,
     estimate_arm_losses,
-    estimate_slopes,
     limit_loss,
     pool_changes,
 )
+from fedpace.serving.loss_level import compute_fleet_loss, has_data_changed, has_level_risen
 from fedpace.serving.review import (
     MAX_GROWTH_RATIO,
     MAX_LOSS_EXCESS,
+    PROMISING_NORMAL_VALUE,
     WORSE_NORMAL_VALUE,
     Reviewer,
     compute_change_ratio,
-    is_promising,
     shows_gain,
 )
 from fedpace.serving.sample import (
@@ -41,16 +41,19 @@ from fedpace.serving.state import (
 # Unpaired losses are noisy, so a false gain among them can hide a large regression. The second
 # value applies to the losses without a limit on large ones.
 _MIN_UNPAIRED_NORMAL_VALUE, _UNLIMITED_NORMAL_VALUE = 2.8, 2.0
-_DOUBT_NORMAL_VALUE = 1.0
+_DOUBT_NORMAL_VALUE, _TRUSTED_DOUBT_NORMAL_VALUE = 1.0, 2.0
 _REFUTING_REPORT_COUNT = 48
 _MIN_TAIL_SHARE = 0.5  # Of the fleet's `compute_tail_ratio`.
-_MAX_RECENT_LOSS_SHARE = 0.5  # Of the served loss.
+_MAX_RECENT_LOSS_SHARE, _COLLAPSED_LOSS_SHARE = 0.5, 0.25  # Of the served loss.
 # If fewer devices report losses, those can refute slopes but need not confirm them.
 _MIN_LOSS_SHARE = 0.5
 # Where slopes show a gain, the losses of consecutive trials must rule out this much harm.
 _MAX_POOLED_HARM, _POOLED_NORMAL_VALUE = 0.08, 1.5
 # Of the mean slope's gain. Following faulty updates costs the typical device about all of it.
 _MAX_TYPICAL_COST_SHARE = 0.1
+# The same where only a suspect minority gains. The others then have to be indifferent.
+_MAX_CONTESTED_COST_SHARE, _CONTESTED_NORMAL_VALUE = 0.01, 3.0
+_MIN_NORM_GAIN_RATIO = 0.2  # A smaller gain does not show whether the norms fall with the loss.
 # Without losses, this multiple of a job's squared norm stands for the loss in the slopes' units.
 _SQUARE_NORM_RATIO = 2.0
 # Of the updates since the last restart to those at the start of the trial.
@@ -58,6 +61,8 @@ _OUTDATED_UPDATE_RATIO, _AGREED_OUTDATED_RATIO = 4.0, 1.5
 
 
 class ProbeReviewer(Reviewer):
+    _has_risen = False  # The result of `_has_training_loss_risen`.
+
     def _is_outdated(self) -> bool:
         """A newer candidate may not have to wait, once updates from the slow devices arrive."""
         gate, trial = self._gate, self._trial
@@ -73,14 +78,17 @@ class ProbeReviewer(Reviewer):
         review, arms = self._review, split_arms(self._sample.responses)
         if self._fleet.has_losses:
             review.loss = estimate_arm_losses(
-                _list_losses(arms[SERVED_ARM]), _list_losses(arms[CANDIDATE_ARM])
+                list_losses(arms[SERVED_ARM]), list_losses(arms[CANDIDATE_ARM])
             )
-        loss, slopes = review.loss, estimate_slopes([_list_slopes(arm) for arm in arms])
-        needs_losses = self._fleet.has_losses and self._fleet.loss_share >= _MIN_LOSS_SHARE
+        loss, slopes = review.loss, estimate_arm_slopes(arms)
+        self._has_risen = self._has_training_loss_risen(arms[SERVED_ARM])
+        needs_losses = self._fleet.has_losses and (
+            self._fleet.loss_share >= _MIN_LOSS_SHARE or self._has_risen
+        )
         if slopes is None or (needs_losses and loss is None):
             return None if self._request_more(MAX_GROWTH_RATIO) else DecisionReason.TOO_FEW_REPORTS
-        review.slope = slopes.mean
-        review.is_promising = is_promising(slopes.mean, slopes.typical) and not (
+        review.slope, review.has_slope_gain = slopes.mean, self._has_slope_gain(slopes)
+        review.is_promising = self._has_slope_gain(slopes, PROMISING_NORMAL_VALUE) and not (
             loss and _is_doubted(loss)
         )
         if loss is not None and not needs_losses and not _is_doubted(loss):
@@ -118,6 +126,13 @@ class ProbeReviewer(Reviewer):
             slopes.typical if has_mean_gain else slopes.mean, self._normal_value
         )
 
+    def _has_training_loss_risen(self, served_arm: list[Response]) -> bool:
+        level, losses = self._gate.loss_level, [item.value for item in list_losses(served_arm)]
+        if not has_level_risen(level):
+            return False
+        self._review.is_level_outdated = has_data_changed(level, losses)
+        return not self._review.is_level_outdated
+
     def _has_usable_losses(self, served_loss: float) -> bool:
         """Without the few devices that hold most of the loss, any candidate would look better."""
         arms = split_arms(self._sample.responses)
@@ -127,14 +142,17 @@ class ProbeReviewer(Reviewer):
         # `recent` includes those devices, so their loss is too small to offset the gain.
         if sum(map(abs, recent)) < _MAX_RECENT_LOSS_SHARE * served_loss * len(recent):
             return True
-        sampled = [item.value for item in _list_losses(arms[CANDIDATE_ARM])]
+        sampled = [item.value for item in list_losses(arms[CANDIDATE_ARM])]
         return compute_tail_ratio(sampled) >= _MIN_TAIL_SHARE * compute_tail_ratio(recent)
 
-    def _has_slope_gain(self, slopes: SlopeChange) -> bool:
+    def _has_slope_gain(self, slopes: SlopeChange, normal_value: float | None = None) -> bool:
+        normal_value, share = normal_value or self._normal_value, _MAX_TYPICAL_COST_SHARE
+        if slopes.is_contested:
+            normal_value, share = _CONTESTED_NORMAL_VALUE, _MAX_CONTESTED_COST_SHARE
         mean, typical = (
-            item.get_upper_bound(self._normal_value) for item in (slopes.mean, slopes.typical)
+            item.get_upper_bound(normal_value) for item in (slopes.mean, slopes.typical)
         )
-        return mean < 0 and typical < -_MAX_TYPICAL_COST_SHARE * slopes.mean.value
+        return mean < 0 and typical < -share * slopes.mean.value
 
     def _do_slopes_suffice(self, slopes: SlopeChange, scale: float) -> bool:
         """`scale` is the served loss in the units of the slopes."""
@@ -142,8 +160,20 @@ class ProbeReviewer(Reviewer):
         self._review.change_ratio = max(compute_change_ratio(item, scale) for item in changes)
         margin = (MAX_LOSS_EXCESS - self._gate.loss_excess) * scale
         return self._has_slope_gain(slopes) or (
-            self._is_harmless(slopes.mean, slopes.pessimistic, scale)
+            not slopes.is_contested
+            and self._is_harmless(slopes.mean, slopes.pessimistic, scale)
             and slopes.typical.get_upper_bound(WORSE_NORMAL_VALUE) < margin
+        )
+
+    def _do_trusted_slopes_suffice(
+        self, loss: LossChange, slopes: SlopeChange, slope_scale: float
+    ) -> bool:
+        scale = abs(loss.estimate.served_loss)
+        if self._sample.long_gap_count is None:  # The fast devices' cost is a share of all losses.
+            scale = max(scale, compute_fleet_loss(self._gate))
+        normal_value = _DOUBT_NORMAL_VALUE if self._has_risen else _TRUSTED_DOUBT_NORMAL_VALUE
+        return not _is_doubted(loss, normal_value) and (
+            self._do_slopes_suffice(slopes, slope_scale * scale)
         )
 
     def _do_losses_bound_harm(self, loss: LossChange, slopes: SlopeChange) -> bool:
@@ -152,43 +182,57 @@ class ProbeReviewer(Reviewer):
         if (pooled := review.pooled_loss) is None or slopes.mean.value > 0:
             return False
         if not self._has_slope_gain(slopes):
+            review.change_ratio = compute_change_ratio(loss.unlimited, scale)
             return self._is_harmless(loss.unlimited, loss.pessimistic, scale)
         review.change_ratio = compute_change_ratio(pooled, 1.0)
         if pooled.get_upper_bound(WORSE_NORMAL_VALUE) < 0:
             self._confirm_slopes(slopes, -pooled.value * scale)
+        max_harm, normal_value = _MAX_POOLED_HARM, _POOLED_NORMAL_VALUE
+        if self._has_risen:
+            max_harm, normal_value = MAX_LOSS_EXCESS, WORSE_NORMAL_VALUE
         return (
-            pooled.get_upper_bound(_POOLED_NORMAL_VALUE) < _MAX_POOLED_HARM - self._gate.loss_excess
+            pooled.get_upper_bound(normal_value) < max_harm - self._gate.loss_excess
             and loss.unlimited.get_lower_bound(_DOUBT_NORMAL_VALUE) <= 0
         )
 
     def _confirm_slopes(self, slopes: SlopeChange, gain: float) -> None:
+        self._review.is_level_outdated = True
         if self._has_slope_gain(slopes) and not self._has_statistics:
             self._review.slope_scale = limit_loss(-slopes.mean.value / gain)
 
     def _judge_losses(self, loss: LossChange, slopes: SlopeChange) -> DecisionReason | None:
         """Faulty firmware or long local jobs can make slopes show a gain that losses refute."""
         review, scale = self._review, abs(loss.estimate.served_loss)
-        is_trusted = review.slope_scale is not None and slopes.mean.value < 0
+        # The slopes of gradients are nearly exact, so a drift is the likelier cause of a rise.
+        is_suspended = self._has_risen and not review.has_gradients
+        slope_scale = None if is_suspended else review.slope_scale
+        is_trusted = slope_scale is not None and slopes.mean.value < 0
         if is_trusted and loss.estimate.report_count < _REFUTING_REPORT_COUNT:
             pass  # Confirming the slopes again would take many more reports.
         elif loss.limited.get_lower_bound(_MIN_UNPAIRED_NORMAL_VALUE) > 0 < loss.unlimited.value:
             review.slope_scale = None if is_trusted else review.slope_scale
             return DecisionReason.WORSE
-        if review.slope_scale is None and not self._has_usable_losses(scale):
+        if slope_scale is None and not self._has_usable_losses(scale):
             return None
         review.change_ratio = compute_change_ratio(loss.unlimited, scale)
         review.pooled_loss = pool_changes(self._gate.pooled_loss, loss.unlimited, scale)
-        if shows_gain(
-            loss, max(self._normal_value, _MIN_UNPAIRED_NORMAL_VALUE), _UNLIMITED_NORMAL_VALUE
-        ):
+        normal_value = max(self._normal_value, _MIN_UNPAIRED_NORMAL_VALUE)
+        # If a minority holds the served loss, even its collapse is insignificant in a small arm.
+        fleet_loss = compute_fleet_loss(self._gate)
+        has_collapsed = review.has_slope_gain and (
+            0 < max(fleet_loss, loss.estimate.candidate_loss) < _COLLAPSED_LOSS_SHARE * scale
+            and loss.unlimited.value < 0 < loss.estimate.candidate_loss
+        )
+        if has_collapsed or shows_gain(loss, normal_value, _UNLIMITED_NORMAL_VALUE):
             gain = -min(loss.limited.value, loss.unlimited.value)
             self._confirm_slopes(slopes, gain)
-        elif review.slope_scale is not None:
-            if _is_doubted(loss) or (
-                not self._do_slopes_suffice(slopes, review.slope_scale * scale)
-            ):
-                return None
-        elif not self._do_losses_bound_harm(loss, slopes):
+            if gain > _MIN_NORM_GAIN_RATIO * scale > 0:
+                arms, share = split_arms(self._sample.responses), min(gain / scale, 1.0) / 2
+                review.has_gradients = have_norms_fallen(arms, share)
+        elif not (
+            (slope_scale is not None and self._do_trusted_slopes_suffice(loss, slopes, slope_scale))
+            or (self._has_usable_losses(scale) and self._do_losses_bound_harm(loss, slopes))
+        ):
             return None
         if groups.is_majority_harmed(self._gate, loss):
             review.group = groups.MAJORITY_GROUP
@@ -196,9 +240,9 @@ class ProbeReviewer(Reviewer):
         return DecisionReason.ACCEPTED
 
 
-def _is_doubted(loss: LossChange) -> bool:
+def _is_doubted(loss: LossChange, normal_value: float = _DOUBT_NORMAL_VALUE) -> bool:
     changes = loss.limited, loss.unlimited
-    return any(item.get_lower_bound(_DOUBT_NORMAL_VALUE) > 0 for item in changes)
+    return any(item.get_lower_bound(normal_value) > 0 for item in changes)
 
 
 def _estimate_loss_scale(responses: list[Response]) -> float:
@@ -206,20 +250,3 @@ def _estimate_loss_scale(responses: list[Response]) -> float:
     items = [response.observation for response in responses]
     squares = [item.norm * item.norm * item.work_fraction for item in items]
     return _SQUARE_NORM_RATIO * compute_quantile(squares, 0.5)
-
-
-def _list_losses(responses: list[Response]) -> list[ArmValue]:
-    return [
-        ArmValue(weight, loss, invitation.usual_loss)
-        for weight, invitation, observation in responses
-        for loss in (observation.served_loss, observation.candidate_loss)
-        if loss is not None
-    ]
-
-
-def _list_slopes(responses: list[Response]) -> list[ArmValue]:
-    return [
-        ArmValue(weight, observation.slope, observation.norm)
-        for weight, _, observation in responses
-        if observation.slope is not None
-    ]

@@ -11,6 +11,7 @@ from fedpace.policy.registry import DEFAULT_NAMES
 from fedpace.serving import groups
 from fedpace.serving.census import coverage, panel
 from fedpace.serving.census.state import Trait
+from fedpace.serving.loss_level import has_training_diverged
 from fedpace.serving.state import Comparison, Invitation, get_invitation_key, get_probe_key
 
 MAX_INVITATION_COUNT = 2048  # Per trial.
@@ -38,9 +39,18 @@ def can_probe(metadata: Metadata) -> bool:
         return False
     if settings.validation.probes != "auto":
         return settings.validation.probes == "on"
-    policy = settings.policy
-    is_default = policy.name in (DEFAULT_NAMES[1], DEFAULT_NAMES[4])
-    return is_default and bool(policy.options.get("divergence_guard", True))
+    return _has_default_policy(metadata) and bool(
+        settings.policy.options.get("divergence_guard", True)
+    )
+
+
+def needs_restore(metadata: Metadata) -> bool:
+    """Another policy may be unable to resume from the served weights, so it keeps its own."""
+    return _has_default_policy(metadata) and has_training_diverged(metadata.serving)
+
+
+def _has_default_policy(metadata: Metadata) -> bool:
+    return metadata.settings.policy.name in (DEFAULT_NAMES[1], DEFAULT_NAMES[4])
 
 
 def is_gating(metadata: Metadata) -> bool:
@@ -75,7 +85,9 @@ def can_start_trial(metadata: Metadata, evidence: Evidence, now_seconds: float) 
     if gate.candidate is None or gate.trial or metadata.census.absence is not None:
         return False
     if evidence == Evidence.PROBES:
-        return gate.probe_credit >= 0 and is_fleet_known(metadata, now_seconds)
+        # Only a trial gives the step the served weights, from which training then restarts.
+        is_due = gate.probe_credit >= 0 or needs_restore(metadata)
+        return is_due and is_fleet_known(metadata, now_seconds)
     if gate.last_trial_seconds is None:
         return True
     latest_seconds = gate.last_trial_seconds + metadata.settings.validation.maximum_interval_seconds

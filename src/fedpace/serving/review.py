@@ -14,12 +14,14 @@ from dataclasses import dataclass, field
 
 from fedpace.ledger.records import DecisionReason, Evidence
 from fedpace.ledger.settings import ValidationSettings
+from fedpace.serving.budget import are_probes_cheap, compute_affordable_count
 from fedpace.serving.estimates import (
     LossChange,
     Mean,
 )
 from fedpace.serving.fleet import FleetView
 from fedpace.serving.sample import (
+    Coverage,
     select_sample,
 )
 from fedpace.serving.state import (
@@ -36,7 +38,7 @@ _REPORT_COUNTS = {
     Evidence.VALIDATION: (12, 16, 24, 32, 48, 64),
     Evidence.PROBES: (15, 24, 30, 42, 60, 90),
 }
-WORSE_NORMAL_VALUE, _PROMISING_NORMAL_VALUE = 2.2, 1.5
+WORSE_NORMAL_VALUE, PROMISING_NORMAL_VALUE = 2.2, 1.5
 # Candidates that are probably better, but not significantly, may together raise the loss by at most
 # this share. A gain for a few devices, or a small one, would otherwise never be served.
 MAX_LOSS_EXCESS = 0.03
@@ -59,8 +61,11 @@ class Review:
     groups: dict[str, Estimate] = field(default_factory=dict)
     slope: Mean | None = None
     slope_scale: float | None = None
+    has_slope_gain: bool = False
+    has_gradients: bool = False
     is_promising: bool = False  # Every estimate shows a gain, if not a significant one.
     pooled_loss: Mean | None = None
+    is_level_outdated: bool = False  # Concurrent losses have overruled `LossLevel.lowest`.
     change_ratio: float = 0.0  # Of an acceptance: its change of `ServingGate.loss_excess`.
     # What an open trial needs.
     wait_cause: HoldCause = HoldCause.AWAITING_REPORTS
@@ -76,6 +81,8 @@ def get_request_limits(gate: ServingGate, evidence: Evidence, max_count: int) ->
     # If only the losses were too few last time, asking for more at once saves a round trip.
     has_slope_gain = any(item.slope_score < -WORSE_NORMAL_VALUE for item in gate.decisions[-1:])
     needs_losses = has_slope_gain and gate.pooled_loss is not None and gate.slope_scale is None
+    if evidence == Evidence.VALIDATION:
+        limit = max(limit, min(compute_affordable_count(gate), max_count))
     return max_count if needs_losses else limit, max_count
 
 
@@ -90,14 +97,13 @@ class Reviewer(abc.ABC):
         settings: ValidationSettings,
         now_seconds: float,
         has_statistics: bool,
-        *,
-        is_agreed: bool,
+        coverage: Coverage,
     ) -> None:
         self._gate, self._trial, self._fleet, self._settings = gate, trial, fleet, settings
         self._now_seconds, self._has_statistics = now_seconds, has_statistics
         self._duration_seconds = now_seconds - trial.start_time_seconds
         self._is_validation = trial.evidence == Evidence.VALIDATION
-        self._sample = select_sample(gate, trial, fleet, now_seconds, is_agreed=is_agreed)
+        self._sample = select_sample(gate, trial, fleet, now_seconds, coverage)
         self._required_count = _REPORT_COUNTS[trial.evidence][gate.strictness]
         self._normal_value = _NORMAL_VALUES[gate.strictness]
         self._is_expired = self._duration_seconds >= settings.maximum_interval_seconds
@@ -114,7 +120,18 @@ class Reviewer(abc.ABC):
             or self._is_expired
             or now_seconds - last_seconds > ABSENCE_RATIO * settings.report_timeout_seconds
         )
-        self._review = Review(slope_scale=gate.slope_scale, request_limit=trial.request_limit)
+        self._review = Review(
+            slope_scale=gate.slope_scale,
+            has_gradients=gate.has_gradients,
+            request_limit=trial.request_limit,
+        )
+        self._max_request_count = trial.max_request_count
+        if coverage == Coverage.FAST and not self._is_validation:
+            # Only the fast devices answer in time. Asking for enough at once saves round trips.
+            self._max_request_count = math.ceil(trial.max_request_count / (2 * fleet.fast_share))
+            count = math.ceil(_REQUEST_MARGIN * self._required_count / fleet.fast_share)
+            if are_probes_cheap(gate):
+                self._review.request_limit = max(trial.request_limit, count)
 
     def review_evidence(self) -> Review:
         review = self._review
@@ -165,6 +182,8 @@ class Reviewer(abc.ABC):
         """
         items = self._trial.invitations.values()
         latencies = [item.observation.latency_seconds for item in items if item.observation]
+        if self._is_validation and not latencies:  # A crash can lose all requests.
+            latencies = [seconds for seconds, _ in self._gate.latencies]
         return self._sample.is_settled or (
             self._now_seconds - self._last_request_seconds > max(latencies, default=math.inf)
             and len(items)
@@ -176,16 +195,17 @@ class Reviewer(abc.ABC):
         trial = self._trial
         if (count := len(trial.invitations)) < trial.request_limit:
             return not self._has_asked_all or not self._sample.is_settled
-        if count >= trial.max_request_count or self._has_asked_all:
+        if count >= self._max_request_count or self._has_asked_all:
             return not self._sample.is_settled
-        self._review.request_limit = min(math.ceil(ratio * count), trial.max_request_count)
+        limit = min(math.ceil(ratio * count), self._max_request_count)
+        self._review.request_limit = max(self._review.request_limit, limit)
         return True
 
     def _await_gain(self, change: Mean, normal_value: float) -> DecisionReason | None:
         """Continue while the largest sample would make the present estimate significant."""
         margin = change.get_upper_bound(normal_value) - change.value
         count = len(self._sample.responses)
-        max_ratio = self._trial.max_request_count / count
+        max_ratio = self._max_request_count / count
         if change.value >= 0 or margin * margin > max_ratio * change.value * change.value:
             return DecisionReason.NOT_BETTER
         # The reports that are still to come may already suffice.
@@ -207,7 +227,7 @@ class Reviewer(abc.ABC):
 
 
 def is_promising(*changes: Mean) -> bool:
-    return all(item.get_upper_bound(_PROMISING_NORMAL_VALUE) < 0 for item in changes)
+    return all(item.get_upper_bound(PROMISING_NORMAL_VALUE) < 0 for item in changes)
 
 
 def compute_change_ratio(change: Mean, scale: float) -> float:

@@ -4,11 +4,13 @@ Devices that check in often are asked often, and fast ones answer first. A repor
 with its device's gap between jobs, and only once nearly all earlier requests are answered too.
 """
 
+import enum
 import math
+from itertools import groupby
 from typing import NamedTuple
 
 from fedpace.ledger.records import Evidence
-from fedpace.serving.estimates import compute_mean
+from fedpace.serving.estimates import compute_mean, compute_quantile
 from fedpace.serving.fleet import FleetView
 from fedpace.serving.groups import are_slow_classes_improving
 from fedpace.serving.state import (
@@ -26,11 +28,22 @@ from fedpace.serving.state import (
 _UNHEARD_SHARE, _STRICT_MARGIN, _LENIENT_MARGIN = 0.08, 0.65, 0.25
 _MIN_STRATUM_SHARE = 0.05
 _OVERDUE_RATIO = 2.0  # Of the longest latency so far.
-_AGREEING_UNHEARD_SHARE = (
-    0.5  # The same if the slow devices' ordinary updates favour the candidate.
-)
+_MOST_UNHEARD_SHARE, _AGREEING_UNHEARD_SHARE = 0.2, 0.5  # The same for the other `Coverage`s.
+# Requests that are older than nearly all latencies are lost, unless there are too many for chance.
+_USUAL_LATENCY_SHARE, _MIN_LATENCY_COUNT, _LOST_MARGIN = 0.95, 48, -0.6
+# So many unanswered requests in a row, of at most this share of the validators, are left out.
+_MIN_BURST_COUNT, _MAX_BURST_SHARE = 8, 0.02
+_SLOW_CLASS_INDEX, _SLOW_GAIN_SHARE = 1, 2 / 3
 _MAX_UNKNOWN_SHARE = 0.07  # Beyond the lost jobs.
 _MIN_CLASS_VERSION_COUNT, _CLASS_NORMAL_VALUE, _LENIENT_UPDATE_COUNT = 3, 1.0, 24
+
+
+class Coverage(enum.Enum):
+    """Whose reports a sample waits for."""
+
+    ALL = enum.auto()
+    MOST = enum.auto()
+    FAST = enum.auto()  # It needs `do_slow_devices_agree`.
 
 
 class Response(NamedTuple):
@@ -48,17 +61,22 @@ class Sample(NamedTuple):
 
 
 def select_sample(
-    gate: ServingGate, trial: Comparison, fleet: FleetView, now_seconds: float, *, is_agreed: bool
+    gate: ServingGate, trial: Comparison, fleet: FleetView, now_seconds: float, coverage: Coverage
 ) -> Sample:
-    """Return the answers to the longest prefix of the requests that few unanswered ones bias.
-
-    With `is_agreed`, the result of `do_slow_devices_agree`, the faster half of them suffices.
-    """
+    """Return the answers to the longest prefix of the requests that few unanswered ones bias."""
     invitations = [item for item in trial.invitations.values() if not item.is_for_cohort]
+    is_validation = trial.evidence == Evidence.VALIDATION
+    if is_validation:
+        invitations = _remove_lost_burst(invitations, fleet)
     weights = _compute_weights(trial, invitations)
-    unheard_share = _AGREEING_UNHEARD_SHARE if is_agreed else _UNHEARD_SHARE
+    unheard_share = {
+        Coverage.ALL: _UNHEARD_SHARE,
+        Coverage.MOST: _MOST_UNHEARD_SHARE,
+        Coverage.FAST: _AGREEING_UNHEARD_SHARE if is_validation else 1 - fleet.fast_share,
+    }[coverage]
+    lost_seconds = now_seconds - _get_usual_latency(gate, trial, fleet)
     # A lost probe shows only after an hour or more, so a strict margin would cost too much.
-    is_strict = gate.strictness >= INITIAL_STRICTNESS and trial.evidence == Evidence.VALIDATION
+    is_strict = gate.strictness >= INITIAL_STRICTNESS and is_validation
     margin = _STRICT_MARGIN if is_strict else _LENIENT_MARGIN
     # Before any request has timed out, one unanswered request may be the only sign of slow devices.
     lost_share = gate.lost_share if gate.resolved_count or not is_strict else 0.0
@@ -74,7 +92,8 @@ def select_sample(
         if item.observation is None:
             lost += weight * item.is_lost
             outstanding += weight * (not item.is_lost)
-        share = unheard_share + max(0.0, lost_share - lost / total) - margin / math.sqrt(count)
+        share = unheard_share + max(0.0, lost_share - lost / total)
+        share -= (_LOST_MARGIN if item.time_seconds < lost_seconds else margin) / math.sqrt(count)
         if count >= min_length and outstanding <= max(0.0, share) * total:
             length = count
     responses = [
@@ -83,7 +102,7 @@ def select_sample(
         if item.observation is not None
     ]
     is_settled, long_seconds = length == len(invitations), fleet.slow_classes.long_gap_seconds
-    if is_agreed:
+    if coverage == Coverage.FAST:
         return Sample(responses, None, is_settled)
     arms = split_arms(responses) if trial.evidence == Evidence.PROBES else [responses]
     counts = [sum(item.invitation.has_gap(long_seconds) for item in arm) for arm in arms]
@@ -107,16 +126,18 @@ def do_slow_devices_agree(gate: ServingGate, trial: Comparison, fleet: FleetView
         return False
     if fleet.are_slow_devices_alike:
         return True
+    bounds, is_gaining = [], gate.strictness < INITIAL_STRICTNESS
     for index in range(len(trial.slow_classes)):
         if len(slopes := trial.class_slopes.get(index, [])) < _MIN_CLASS_VERSION_COUNT:
             return False
         counts, values = zip(*slopes, strict=True)
-        slope = compute_mean(values, counts)
         # During a series of gains, it suffices that many of their updates show no harm.
-        is_lenient = gate.strictness < INITIAL_STRICTNESS and sum(counts) >= _LENIENT_UPDATE_COUNT
-        if slope.get_upper_bound(-_CLASS_NORMAL_VALUE if is_lenient else _CLASS_NORMAL_VALUE) >= 0:
-            return False
-    return True
+        is_lenient = is_gaining and sum(counts) >= _LENIENT_UPDATE_COUNT
+        normal_value = -_CLASS_NORMAL_VALUE if is_lenient else _CLASS_NORMAL_VALUE
+        bounds.append(compute_mean(values, counts).get_upper_bound(normal_value))
+    # The other classes overlap with the fast devices, and may pay for a larger gain of the slowest.
+    share = _SLOW_GAIN_SHARE if is_gaining else 0.0
+    return max(bounds) < -share * bounds[_SLOW_CLASS_INDEX]
 
 
 def split_arms(responses: list[Response]) -> list[list[Response]]:
@@ -124,6 +145,30 @@ def split_arms(responses: list[Response]) -> list[list[Response]]:
         [item for item in responses if (item.invitation.arm or 0) == arm]
         for arm in range(len(PROBE_POSITIONS))
     ]
+
+
+def _get_usual_latency(gate: ServingGate, trial: Comparison, fleet: FleetView) -> float:
+    """Return the time within which nearly all reports arrive, or infinity if it is unknown."""
+    if trial.evidence == Evidence.PROBES:
+        return fleet.max_delay_seconds if are_slow_devices_known(gate, fleet) else math.inf
+    if len(gate.latencies) < _MIN_LATENCY_COUNT:
+        return math.inf
+    latencies, gaps = zip(*gate.latencies, strict=True)
+    return compute_quantile(latencies, _USUAL_LATENCY_SHARE, [max(item, 1e-3) for item in gaps])
+
+
+def _remove_lost_burst(invitations: list[Invitation], fleet: FleetView) -> list[Invitation]:
+    """A crash loses consecutive requests, whereas slow devices are spread among the others.
+
+    Slow devices that check in together look the same, so the burst must be a small share of the
+    fleet. A trial that had started just after them would not have asked them either.
+    """
+    runs = [list(run) for _, run in groupby(invitations, lambda item: item.has_report)]
+    for index, run in enumerate(runs[:-1]):
+        is_burst = _MIN_BURST_COUNT <= len(run) <= _MAX_BURST_SHARE * fleet.known_validator_count
+        if is_burst and not run[0].has_report and len(runs[index + 1]) >= _MIN_BURST_COUNT:
+            return [item for other in runs if other is not run for item in other]
+    return invitations
 
 
 def _compute_weights(trial: Comparison, invitations: list[Invitation]) -> list[float]:

@@ -91,7 +91,7 @@ class HoldCause(enum.StrEnum):
 
 
 class Observation(StoredState, array_like=True):
-    """A device's answer. A validation has both losses, and a probe at most that of its arm."""
+    """A device's answer. A validation has the first two losses, and a probe the later fields."""
 
     latency_seconds: float
     served_loss: float | None = None
@@ -100,6 +100,7 @@ class Observation(StoredState, array_like=True):
     slope: float | None = None
     norm: float = 0.0
     work_fraction: float = 1.0
+    training_loss: float | None = None
 
 
 class Invitation(StoredState, array_like=True):
@@ -126,7 +127,7 @@ class Invitation(StoredState, array_like=True):
 
 
 class SlowClasses(NamedTuple):
-    """The least delays of the slowest half and fifth of the fleet, and the rarest devices' gap."""
+    """The least delays of all but the fast devices and of the slowest fifth, and the rarest gap."""
 
     medium_delay_seconds: float
     slow_delay_seconds: float
@@ -168,6 +169,16 @@ class GroupHistory(StoredState):
     # The sum of its changes in accepted trials, and that sum's variance.
     accepted_change: float = 0.0
     accepted_variance: float = 0.0
+    best_change: float = 0.0  # The lowest `accepted_change` so far.
+
+
+class LossLevel(StoredState):
+    """The moving mean and variance of the ordinary updates' losses; see `loss_level.py`."""
+
+    count: int = 0
+    mean: float = 0.0
+    variance: float = 0.0
+    lowest: float | None = None  # Since the probes' losses last showed a gain.
 
 
 class ServingGate(GateBase):
@@ -177,6 +188,7 @@ class ServingGate(GateBase):
     next_arm: int | None = None  # Of the next version, if it is a probe. Updated with `is_gated`.
     # The next step restarts the policy from the served weights. Updated with `is_gated`.
     should_restore: bool = False
+    diverged_version: int = -1  # Updates from the versions up to it get the weight 0.
     next_evidence: Evidence = Evidence.VALIDATION  # Of the next trial, as of the last version.
     served_time_seconds: float = 0.0  # When the served weights last changed.
 
@@ -184,14 +196,19 @@ class ServingGate(GateBase):
     strictness: int = INITIAL_STRICTNESS  # From 0 to MAX_STRICTNESS.
     # The slopes' integral per unit of loss. None until the reported losses have confirmed them.
     slope_scale: float | None = None
+    # Whether the updates' norms have fallen with a large gain, as gradients do and signs do not.
+    has_gradients: bool = False
     # The `Mean` relative change of the probes' losses, over the trials against the served weights.
     pooled_loss: tuple[float, float, float] | None = None
     loss_excess: float = 0.0  # By which share the served loss may exceed the best earlier one.
+    loss_level: LossLevel = msgspec.field(default_factory=LossLevel)
     median_ratio: float = 1.0  # The rise of the median device's loss that acceptances have caused.
     groups: dict[str, GroupHistory] = {}
     lost_share: float = INITIAL_LOST_SHARE  # Of the requests: those that no report answers.
     recent_losses: list[tuple[float, float]] = []  # Of ordinary updates: the delay and the loss.
     resolved_count: int = 0  # The requests behind `lost_share`.
+    # Of the latest answered ones among those, if they were validations: the latency and the gap.
+    latencies: list[tuple[float, float]] = []
     usual_losses: dict[int, float] = {}  # By device index, in a small fleet.
 
     # When the first and the latest unknown device appeared.

@@ -25,6 +25,7 @@ class StepInputs(NamedTuple):
     served: StoredWeights | None
     can_probe: bool = False
     probe_trial: ProbeTrial | None = None
+    diverged_version: int = -1
 
 
 def get_step_inputs(metadata: Metadata) -> StepInputs:
@@ -42,4 +43,6 @@ def get_step_inputs(metadata: Metadata) -> StepInputs:
     is_gated = gate.is_gated or can_probe(metadata)
     is_protected = is_gated or bool(metadata.settings.evaluation.hook)
     served = None if is_protected else metadata.inference
-    return StepInputs(gate.is_validated, is_gated, served, can_probe(metadata), probe_trial)
+    return StepInputs(
+        gate.is_validated, is_gated, served, can_probe(metadata), probe_trial, gate.diverged_version
+    )

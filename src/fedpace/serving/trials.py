@@ -14,15 +14,17 @@ from fedpace.rollout import channels
 from fedpace.serving import budget, groups, requests
 from fedpace.serving.fleet import FleetView, describe_fleet
 from fedpace.serving.history import MAX_DECISION_COUNT, MAX_SUMMARY_COUNT, REASONS_WITHOUT_RESULT
+from fedpace.serving.loss_level import record_claimed_gain
 from fedpace.serving.probe_review import ProbeReviewer
 from fedpace.serving.review import Review, get_request_limits
-from fedpace.serving.sample import do_slow_devices_agree
+from fedpace.serving.sample import Coverage, do_slow_devices_agree
 from fedpace.serving.state import (
     INITIAL_STRICTNESS,
     MAX_STRICTNESS,
     Candidate,
     Comparison,
     Invitation,
+    LossLevel,
     ServingGate,
     TrialSummary,
 )
@@ -32,6 +34,9 @@ _MAX_LATE_INVITATION_COUNT = 1024
 _LOST_SHARE_PRIOR_COUNT, _LOST_SHARE_WINDOW = 32, 128  # Requests.
 # Of `report_timeout_seconds`. Firmware without deadlines runs a whole job for a probe.
 _PROBE_TIMEOUT_RATIO = 6
+# With such a gain, `Coverage.MOST` suffices. The loss of the devices that it omits would have to
+# rise by about twice the fleet's mean to cancel it.
+_LARGE_GAIN_RATIO = 0.5
 _STRONG_SCORE, _OVERWHELMING_SCORE = -4.0, -6.0  # In standard errors.
 
 
@@ -109,7 +114,7 @@ def restart_gate(metadata: Metadata) -> None:
     gate = metadata.serving
     gate.strictness = max(gate.strictness, INITIAL_STRICTNESS)
     gate.slope_scale, gate.has_found_harm, gate.loss_excess = None, False, 0.0
-    gate.pooled_loss = None
+    gate.pooled_loss, gate.loss_level = None, LossLevel()
     gate.served_time_seconds, gate.update_count = metadata.time_seconds, 0
     for history in gate.groups.values():
         history.changes.clear()
@@ -131,14 +136,31 @@ def _review_trial(
     create_reviewer = partial(
         reviewer_type, gate, trial, fleet, settings, now_seconds, has_statistics
     )
+    complete = create_reviewer(Coverage.ALL).review_evidence()
+    is_probed = trial.evidence == Evidence.PROBES
+    if is_probed and complete.reason == DecisionReason.ACCEPTED:
+        return complete
     if do_slow_devices_agree(gate, trial, fleet):
-        review = create_reviewer(is_agreed=True).review_evidence()
-        # The gain may lie with the slow devices, so the fast ones alone can only reject for harm.
-        is_harm_measured = trial.evidence == Evidence.VALIDATION and review.group is not None
-        is_final = is_harm_measured or fleet.are_slow_devices_alike
-        if review.reason in (None, DecisionReason.ACCEPTED) or is_final:
+        review = create_reviewer(Coverage.FAST).review_evidence()
+        # The gain may lie with the slow devices, so the fast ones alone rarely reject.
+        is_harm_measured = not is_probed and review.group is not None
+        lacks_only_losses = review.slope_scale is not None and review.has_slope_gain
+        is_final = is_harm_measured or lacks_only_losses or fleet.are_slow_devices_alike
+        if review.reason in (None, DecisionReason.ACCEPTED, DecisionReason.CANCELLED) or is_final:
             return review
-    return create_reviewer(is_agreed=False).review_evidence()
+    elif is_probed:
+        review = create_reviewer(Coverage.MOST).review_evidence()
+        if review.reason == DecisionReason.ACCEPTED and _is_gain_large(review):
+            return review
+    return complete
+
+
+def _is_gain_large(review: Review) -> bool:
+    if review.loss is None:
+        return False
+    return review.loss.estimate.difference < -_LARGE_GAIN_RATIO * abs(
+        review.loss.estimate.served_loss
+    )
 
 
 def _is_lost(state: LedgerState, evidence: Evidence, invitation: Invitation) -> bool:
@@ -206,6 +228,9 @@ def _keep_late_invitations(metadata: Metadata, trial: Comparison) -> None:
             gate.resolved_count += 1
             window = min(_LOST_SHARE_PRIOR_COUNT + gate.resolved_count, _LOST_SHARE_WINDOW)
             gate.lost_share += ((item.observation is None) - gate.lost_share) / window
+            if item.observation is not None and item.arm is None:
+                latest = item.observation.latency_seconds, item.gap_seconds
+                gate.latencies = [*gate.latencies[1 - _LOST_SHARE_WINDOW :], latest]
         elif index >= len(items) - _MAX_LATE_INVITATION_COUNT:
             gate.late_invitations[key] = item
 
@@ -219,7 +244,9 @@ def _learn_from_trial(
     )
     if reason in REASONS_WITHOUT_RESULT:
         return
-    gate.slope_scale = review.slope_scale
+    gate.slope_scale, gate.has_gradients = review.slope_scale, review.has_gradients
+    if review.is_level_outdated:
+        gate.loss_level.lowest = None
     gate.pooled_loss = review.pooled_loss if reason == DecisionReason.NOT_BETTER else None
     gate.has_found_harm = reason in (DecisionReason.WORSE, DecisionReason.GROUP_WORSE)
     difference = decision.candidate_loss - decision.served_loss
@@ -235,6 +262,7 @@ def _learn_from_trial(
     strictness = gate.strictness - 1 - (score < _STRONG_SCORE)
     gate.strictness = max(strictness, int(score > _OVERWHELMING_SCORE))
     gate.loss_excess = max(0.0, gate.loss_excess + review.change_ratio)
+    record_claimed_gain(gate.loss_level, -review.change_ratio)
     if review.loss is not None:
         groups.record_acceptance(gate, review.loss, review.groups)
         budget.reduce_age(gate, review.loss.estimate, decision.time_seconds)

@@ -40,7 +40,9 @@ class ValidationReviewer(Reviewer):
             return DecisionReason.TOO_FEW_REPORTS
         if groups.is_significantly_worse(loss.estimate, tolerance):
             return DecisionReason.WORSE
-        review.group = groups.find_harmed_group(gate, review.groups, tolerance)
+        repaying = groups.find_repaying_groups(gate, review.groups, loss.estimate)
+        others = {name: item for name, item in review.groups.items() if name not in repaying}
+        review.group = groups.find_harmed_group(gate, others, tolerance)
         if review.group is not None:
             return DecisionReason.GROUP_WORSE
         is_last = self._has_asked_all and self._sample.is_settled
@@ -61,13 +63,14 @@ class ValidationReviewer(Reviewer):
                 return DecisionReason.NOT_BETTER
             return self._await_gain(loss.limited, normal_value)
         # A minority that reports false gains must not outweigh a regression on most devices.
-        estimate = loss.estimate
-        if estimate.median_difference > tolerance * abs(estimate.served_loss) or (
+        is_costly = loss.typical_difference > tolerance * scale
+        if (is_costly and not groups.is_cost_justified(loss)) or (
             groups.is_majority_harmed(gate, loss)
         ):
             review.group = groups.MAJORITY_GROUP
             return DecisionReason.GROUP_WORSE
-        return self._judge_rare_groups(self._duration_seconds < _FREE_WAIT_RATIO * age_seconds)
+        is_waiting_free = self._duration_seconds < _FREE_WAIT_RATIO * age_seconds
+        return self._judge_rare_groups(repaying, is_waiting_free)
 
     def _lacks_main_losses(self, estimate: Estimate) -> bool:
         """Return whether the few devices that hold most of the served loss have not reported."""
@@ -94,13 +97,16 @@ class ValidationReviewer(Reviewer):
         )
         return estimate.worse_count == 0 or gain_count == _CLEAR_GAIN_TRIAL_COUNT
 
-    def _judge_rare_groups(self, is_waiting_free: bool) -> DecisionReason | None:
+    def _judge_rare_groups(
+        self, repaying: set[str], is_waiting_free: bool
+    ) -> DecisionReason | None:
         """Accept a candidate that is better overall, or say whose reports it still needs."""
         review, gate, settings = self._review, self._gate, self._settings
         tolerance, timeout_seconds = settings.max_regression_ratio, settings.report_timeout_seconds
         names = groups.list_unclear_cohorts(
             gate, review.groups, tolerance, is_waiting_free=is_waiting_free
         )
+        names = [name for name in names if name not in repaying]
         outstanding = [
             item
             for item in self._trial.invitations.values()

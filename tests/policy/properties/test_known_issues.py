@@ -165,7 +165,6 @@ def test_minority_with_wrong_targets_does_not_raise_the_loss_of_the_others():
         assert compute_majority_peak_ratio(task, seed) <= 1.05
 
 
-@expect_failure("the slopes of this task's updates do not show the rise of its loss")
 def test_wrong_decay_without_losses_does_not_raise_the_loss():
     (case,) = list_cases("held_out", "hazard-3")
     assert measure_protection("wrong_decay", case, "nothing", 11, 4, 300)["peak_ratio"] <= 1.05

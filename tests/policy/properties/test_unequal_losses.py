@@ -160,10 +160,7 @@ class AnomalyTask(QuadraticTask):
         return gradient, float(np.mean(np.logaddexp(0, scores) - labels * scores))
 
 
-_GROUP_HOLD = pytest.mark.xfail(strict=True, reason="every candidate is refused as group_worse")
-
-
-@pytest.mark.parametrize("reporting", [pytest.param("validation", marks=_GROUP_HOLD), "loss"])
+@pytest.mark.parametrize("reporting", ["validation", "loss"])
 def test_rare_class_is_served_although_it_multiplies_a_median_loss_near_zero(reporting):
     losses = simulate_fleet(AnomalyTask(reporting, 3.5), 0, 10, device_count=100).get_losses()
     assert losses[-1] <= 0.4 * losses[0]

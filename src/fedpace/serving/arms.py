@@ -1,0 +1,101 @@
+"""The losses and slopes of a trial's arms, and the minority that may have biased the slopes.
+
+A steady error in a minority's updates moves the model along that error. The minority's slopes then
+form a cluster that favours the candidate, which also biases a median or a trimmed mean. A valid
+minority forms one too, but its losses or its updates' norms show what it has to gain.
+"""
+
+import math
+from collections.abc import Sequence
+
+from fedpace.serving.estimates import (
+    ArmValue,
+    SlopeChange,
+    compute_quantile,
+    estimate_arm_losses,
+    estimate_slopes,
+)
+from fedpace.serving.sample import Response
+from fedpace.serving.state import CANDIDATE_ARM, SERVED_ARM
+
+# That quantile of the distance of two normal values is 0.55 deviations, so the ratio gives 5.
+_PAIR_OFFSETS, _CLOSE_PAIR_SHARE, _CLUSTER_DISTANCE_RATIO = (1, 2, 3, 4), 0.3, 9.0
+_MAX_REST_GAIN_SHARE = 0.5  # If the others have more of the mean's gain, the cluster is harmless.
+_VALID_LOSS_RATIO, _MIN_LOSS_COUNT = 3.0, 2  # Of a valid cluster's median loss to the others'.
+_NORM_NORMAL_VALUE = 2.2
+
+
+def list_losses(responses: Sequence[Response]) -> list[ArmValue]:
+    return [
+        ArmValue(weight, observation.training_loss, invitation.usual_loss)
+        for weight, invitation, observation in responses
+        if observation.training_loss is not None
+    ]
+
+
+def estimate_arm_slopes(arms: Sequence[Sequence[Response]]) -> SlopeChange | None:
+    arms = [[item for item in arm if item.observation.slope is not None] for arm in arms]
+    values = list(map(_list_slopes, arms))
+    if (slopes := estimate_slopes(values)) is None or slopes.mean.value >= 0:
+        return slopes
+    pairs = [
+        list(zip(arm, mask, strict=True))
+        for arm, mask in zip(arms, _find_favouring_minority(values), strict=True)
+    ]
+    cluster = [item for arm in pairs for item, is_member in arm if is_member]
+    others = [[item for item, is_member in arm if not is_member] for arm in pairs]
+    rest = estimate_slopes(list(map(_list_slopes, others))) or slopes
+    if (
+        rest.mean.value < _MAX_REST_GAIN_SHARE * slopes.mean.value
+        or _has_large_losses(cluster, [item for arm in others for item in arm])
+        or have_norms_fallen(arms)
+    ):
+        return slopes
+    return slopes._replace(typical=rest.mean, is_contested=True)
+
+
+def have_norms_fallen(arms: Sequence[Sequence[Response]], share: float = 0.0) -> bool:
+    """Return whether the squared norms fall by over `share`. A gradient's falls with the loss."""
+    served, candidate = (
+        [ArmValue(weight, item.norm * item.norm, None) for weight, _, item in arms[index]]
+        for index in (SERVED_ARM, CANDIDATE_ARM)
+    )
+    change = estimate_arm_losses(served, candidate)
+    return (
+        change is not None
+        and change.unlimited.get_upper_bound(_NORM_NORMAL_VALUE) < 0
+        and change.estimate.difference < -share * change.estimate.served_loss
+    )
+
+
+def _find_favouring_minority(arms: Sequence[Sequence[ArmValue]]) -> list[list[bool]]:
+    """Return, for each slope, whether it is far more favourable than most of its arm.
+
+    The cosines are compared, because a large norm alone is ordinary. Their spread comes from the
+    closest pairs and their center from the upper quartile, neither of which such a cluster moves.
+    """
+    cosines = [[item.value / (item.covariate or math.inf) for item in arm] for arm in arms]
+    distances = [
+        abs(first - second)
+        for values in cosines
+        for offset in _PAIR_OFFSETS
+        for first, second in zip(values, values[offset:], strict=False)
+    ]
+    margin = _CLUSTER_DISTANCE_RATIO * compute_quantile(distances, _CLOSE_PAIR_SHARE)
+    limits = [compute_quantile(values, 0.75) - margin for values in cosines]
+    masks = [
+        [value < limit for value in values] for values, limit in zip(cosines, limits, strict=True)
+    ]
+    is_minority = 2 * sum(map(sum, masks)) < sum(map(len, masks))
+    return [[is_minority and item for item in mask] for mask in masks]
+
+
+def _has_large_losses(cluster: Sequence[Response], others: Sequence[Response]) -> bool:
+    first, second = ([abs(item.value) for item in list_losses(part)] for part in (cluster, others))
+    return min(len(first), len(second)) >= _MIN_LOSS_COUNT and (
+        compute_quantile(first, 0.5) > _VALID_LOSS_RATIO * compute_quantile(second, 0.5)
+    )
+
+
+def _list_slopes(responses: Sequence[Response]) -> list[ArmValue]:
+    return [ArmValue(weight, item.slope or 0.0, item.norm) for weight, _, item in responses]

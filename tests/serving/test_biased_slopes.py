@@ -1,0 +1,94 @@
+"""Slopes that faulty firmware or a local optimizer has biased, and those of a valid minority."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from fedpace.serving.arms import estimate_arm_slopes
+from fedpace.serving.sample import Response
+from fedpace.serving.state import Invitation, Observation
+from tests.policy.properties.test_unequal_losses import (
+    compute_majority_peak_ratio,
+    create_wrong_target_task,
+)
+from tests.serving.test_probes import DEVICE_COUNT, ProbedFleet
+
+
+def create_arms(*, others_slope=0.0, cluster_loss=None, cluster_norms=(1.0, 1.0, 1.0)):
+    """A fifth of 30 devices per arm have a cosine of -0.8, and the others a deviation of 0.05."""
+    generator, arms = np.random.default_rng(0), []
+    for arm, cluster_norm in enumerate(cluster_norms):
+        arms.append([])
+        for index in range(30):
+            is_member = index % 5 == 0
+            norm, cosine = (cluster_norm, -0.8) if is_member else (1.0, others_slope)
+            observation = Observation(
+                1.0,
+                slope=norm * generator.normal(cosine, 0.05),
+                norm=norm,
+                training_loss=cluster_loss and (cluster_loss if is_member else 1.0),
+            )
+            invitation = Invitation(f"meter-{index}", 0.0, 0, 1.0, False, arm=arm)
+            arms[-1].append(Response(1.0, invitation, observation))
+    return arms
+
+
+@pytest.mark.parametrize("cluster_loss", [None, 1.0])
+def test_cluster_that_holds_the_gain_does_not_bias_the_typical_slope(cluster_loss):
+    slopes = estimate_arm_slopes(create_arms(others_slope=0.02, cluster_loss=cluster_loss))
+    assert slopes.is_contested
+    assert slopes.mean.value == pytest.approx(0.8 * 0.02 - 0.2 * 0.8, abs=0.02)
+    assert slopes.typical.get_lower_bound(2.0) > 0
+
+
+@pytest.mark.parametrize(
+    "options",
+    [{"others_slope": -0.3}, {"cluster_loss": 10.0}, {"cluster_norms": (3.0, 2.0, 1.0)}],
+    ids=["shared_gain", "large_losses", "falling_norms"],
+)
+def test_cluster_of_a_valid_minority_is_not_contested(options):
+    assert not estimate_arm_slopes(create_arms(**options)).is_contested
+
+
+class SignFleet(ProbedFleet):
+    """Every job moves the first value up by the same step, also beyond its optimum of 1."""
+
+    def __init__(self, seed):
+        super().__init__()
+        self._generator = np.random.default_rng(seed)
+
+    @staticmethod
+    def compute_loss(weights):
+        error = 1 - float(weights[0])
+        return 1 + (5 * error * error if error > 0 else -0.1 * error)
+
+    def train_version(self):
+        version, loss = self.state.version, self.compute_loss(self.read_checkpoint().training)
+        names = [f"meter-{index}" for index in range(DEVICE_COUNT)]
+        for name in names:
+            self.start_job(name)
+        updates = self._generator.normal([0.02, 0, 0, 0], [0.002, 0, 0, 0], (DEVICE_COUNT, 4))
+        segment = self.prepare_segment(
+            [(name, version, item) for name, item in zip(names, updates, strict=True)]
+        )
+        headers = [
+            replace(header, training_loss=loss * self._generator.uniform(0.7, 1.3))
+            for header in segment.headers
+        ]
+        assert self.apply_record(replace(segment, headers=headers))
+        self.publish_version()
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_confirmed_slopes_do_not_serve_a_slow_rise_of_the_training_loss(seed):
+    fleet, losses = SignFleet(seed), []
+    for _ in range(300):
+        fleet.train_version()
+        losses.append(fleet.compute_loss(fleet.read_served_weights()))
+    assert min(losses) < 1.1 < 1.2 < fleet.compute_loss(fleet.read_checkpoint().inference)
+    assert (losses / np.minimum.accumulate(losses)).max() <= 1.05
+
+
+@pytest.mark.parametrize("seed", [2, 3, 6])
+def test_repeated_trials_do_not_serve_a_fit_to_wrong_targets(seed):
+    assert compute_majority_peak_ratio(create_wrong_target_task(seed, "loss"), seed) <= 2
