@@ -33,9 +33,9 @@ def create_arms(*, others_slope=0.0, cluster_loss=None, cluster_norms=(1.0, 1.0,
     return arms
 
 
-@pytest.mark.parametrize("cluster_loss", [None, 1.0])
-def test_cluster_that_holds_the_gain_does_not_bias_the_typical_slope(cluster_loss):
-    slopes = estimate_arm_slopes(create_arms(others_slope=0.02, cluster_loss=cluster_loss))
+@pytest.mark.parametrize("options", [{}, {"cluster_loss": 1.0}, {"cluster_norms": (2.0, 1.0, 0.1)}])
+def test_cluster_that_holds_the_gain_does_not_bias_the_typical_slope(options):
+    slopes = estimate_arm_slopes(create_arms(others_slope=0.02, **options))
     assert slopes.is_contested
     assert slopes.mean.value == pytest.approx(0.8 * 0.02 - 0.2 * 0.8, abs=0.02)
     assert slopes.typical.get_lower_bound(2.0) > 0
@@ -43,7 +43,7 @@ def test_cluster_that_holds_the_gain_does_not_bias_the_typical_slope(cluster_los
 
 @pytest.mark.parametrize(
     "options",
-    [{"others_slope": -0.3}, {"cluster_loss": 10.0}, {"cluster_norms": (3.0, 2.0, 1.0)}],
+    [{"others_slope": -0.3}, {"cluster_loss": 10.0}, {"cluster_norms": (8.0, 5.0, 2.0)}],
     ids=["shared_gain", "large_losses", "falling_norms"],
 )
 def test_cluster_of_a_valid_minority_is_not_contested(options):

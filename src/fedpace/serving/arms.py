@@ -21,7 +21,8 @@ from fedpace.serving.state import CANDIDATE_ARM, SERVED_ARM
 # That quantile of the distance of two normal values is 0.55 deviations, so the ratio gives 5.
 _PAIR_OFFSETS, _CLOSE_PAIR_SHARE, _CLUSTER_DISTANCE_RATIO = (1, 2, 3, 4), 0.3, 9.0
 _MAX_REST_GAIN_SHARE = 0.5  # If the others have more of the mean's gain, the cluster is harmless.
-_VALID_LOSS_RATIO, _MIN_LOSS_COUNT = 3.0, 2  # Of a valid cluster's median loss to the others'.
+# Of a valid cluster's median loss or norm to that of the others.
+_VALID_RATIO, _MIN_CLUSTER_COUNT = 3.0, 2
 _NORM_NORMAL_VALUE = 2.2
 
 
@@ -45,10 +46,13 @@ def estimate_arm_slopes(arms: Sequence[Sequence[Response]]) -> SlopeChange | Non
     cluster = [item for arm in pairs for item, is_member in arm if is_member]
     others = [[item for item, is_member in arm if not is_member] for arm in pairs]
     rest = estimate_slopes(list(map(_list_slopes, others))) or slopes
+    groups = cluster, [item for arm in others for item in arm]
+    losses = [[abs(item.value) for item in list_losses(group)] for group in groups]
+    norms = [[item.observation.norm for item in group] for group in groups]
     if (
         rest.mean.value < _MAX_REST_GAIN_SHARE * slopes.mean.value
-        or _has_large_losses(cluster, [item for arm in others for item in arm])
-        or have_norms_fallen(arms)
+        or _is_much_larger(*losses)
+        or (_is_much_larger(*norms) and have_norms_fallen(arms))
     ):
         return slopes
     return slopes._replace(typical=rest.mean, is_contested=True)
@@ -90,10 +94,9 @@ def _find_favouring_minority(arms: Sequence[Sequence[ArmValue]]) -> list[list[bo
     return [[is_minority and item for item in mask] for mask in masks]
 
 
-def _has_large_losses(cluster: Sequence[Response], others: Sequence[Response]) -> bool:
-    first, second = ([abs(item.value) for item in list_losses(part)] for part in (cluster, others))
-    return min(len(first), len(second)) >= _MIN_LOSS_COUNT and (
-        compute_quantile(first, 0.5) > _VALID_LOSS_RATIO * compute_quantile(second, 0.5)
+def _is_much_larger(cluster: Sequence[float], others: Sequence[float]) -> bool:
+    return min(len(cluster), len(others)) >= _MIN_CLUSTER_COUNT and (
+        compute_quantile(cluster, 0.5) > _VALID_RATIO * compute_quantile(others, 0.5)
     )
 
 

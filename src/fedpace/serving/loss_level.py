@@ -16,6 +16,7 @@ _DIVERGED_RATIO, _RUNAWAY_RATIO = 4.0, 100.0
 _MAX_DELAY_SHARE = 1 / 4  # Of the time since the first device appeared.
 # The level averages this share of the losses so far, within these limits.
 _WINDOW_SHARE, _MIN_WINDOW_COUNT, _MAX_WINDOW_COUNT = 1 / 10, 64, 4096
+_MIN_LOWEST_COUNT = 24
 _INFLUENCE_RATIO = 10.0  # Of the 80th percentile of the recent magnitudes.
 # The lowest of many noisy levels is too low, so each counts with its upper bound.
 _LOWEST_NORMAL_VALUE, _RISE_NORMAL_VALUE, _MIN_RISE_RATIO = 1.5, 1.0, 0.01
@@ -41,7 +42,7 @@ def record_losses(
         share, error = 1 / _get_window_count(level), max(-limit, min(loss, limit)) - level.mean
         level.mean += share * error
         level.variance = (1 - share) * (level.variance + share * error * error)
-    if level.count >= _MIN_WINDOW_COUNT:
+    if level.count >= _MIN_LOWEST_COUNT:
         bound = level.mean + _LOWEST_NORMAL_VALUE * _compute_error(level)
         level.lowest = bound if level.lowest is None else min(level.lowest, bound)
 

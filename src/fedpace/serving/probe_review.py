@@ -9,6 +9,7 @@ import math
 from fedpace.ledger.records import DecisionReason
 from fedpace.serving import groups
 from fedpace.serving.arms import estimate_arm_slopes, have_norms_fallen, list_losses
+from fedpace.serving.budget import are_probes_cheap
 from fedpace.serving.estimates import (
     LossChange,
     SlopeChange,
@@ -44,9 +45,11 @@ _MIN_UNPAIRED_NORMAL_VALUE, _UNLIMITED_NORMAL_VALUE = 2.8, 2.0
 _DOUBT_NORMAL_VALUE, _TRUSTED_DOUBT_NORMAL_VALUE = 1.0, 2.0
 _REFUTING_REPORT_COUNT = 48
 _MIN_TAIL_SHARE = 0.5  # Of the fleet's `compute_tail_ratio`.
+_MAX_PLAUSIBLE_TAIL = 2.0  # Exponentially distributed losses have a tail ratio of 1.4.
 _MAX_RECENT_LOSS_SHARE, _COLLAPSED_LOSS_SHARE = 0.5, 0.25  # Of the served loss.
-# If fewer devices report losses, those can refute slopes but need not confirm them.
-_MIN_LOSS_SHARE = 0.5
+# If fewer devices report losses, those can refute slopes but need not confirm them. The second
+# share is the least whose rising level makes them necessary.
+_MIN_LOSS_SHARE, _MIN_WARNING_SHARE = 0.5, 0.1
 # Where slopes show a gain, the losses of consecutive trials must rule out this much harm.
 _MAX_POOLED_HARM, _POOLED_NORMAL_VALUE = 0.08, 1.5
 # Of the mean slope's gain. Following faulty updates costs the typical device about all of it.
@@ -67,24 +70,29 @@ class ProbeReviewer(Reviewer):
         """A newer candidate may not have to wait, once updates from the slow devices arrive."""
         gate, trial = self._gate, self._trial
         is_agreed = self._sample.long_gap_count is None
-        ratio = _AGREED_OUTDATED_RATIO if is_agreed else _OUTDATED_UPDATE_RATIO
+        is_cheap = is_agreed and are_probes_cheap(gate)
+        ratio = _AGREED_OUTDATED_RATIO if is_cheap else _OUTDATED_UPDATE_RATIO
         return (
             (is_agreed or not self._sample.is_settled)
             and gate.update_count > ratio * max(trial.start_update_count, trial.max_request_count)
             and are_slow_devices_known(gate, self._fleet)
+            # If even the fast devices are slow, the next trial would wait as long.
+            and self._duration_seconds > 2 * self._fleet.slow_classes.medium_delay_seconds
         )
 
     def _judge_sample(self) -> DecisionReason | None:
         review, arms = self._review, split_arms(self._sample.responses)
-        if self._fleet.has_losses:
+        self._has_risen = self._has_training_loss_risen(arms[SERVED_ARM])
+        # Losses that may not represent the fleet still count while they alone show a change.
+        is_warned = self._has_risen and self._fleet.loss_share >= _MIN_WARNING_SHARE
+        if self._fleet.has_losses or (is_warned and not have_norms_fallen(arms)):
             review.loss = estimate_arm_losses(
                 list_losses(arms[SERVED_ARM]), list_losses(arms[CANDIDATE_ARM])
             )
+            needs_losses = self._fleet.loss_share >= _MIN_LOSS_SHARE or is_warned
+        else:
+            needs_losses = False
         loss, slopes = review.loss, estimate_arm_slopes(arms)
-        self._has_risen = self._has_training_loss_risen(arms[SERVED_ARM])
-        needs_losses = self._fleet.has_losses and (
-            self._fleet.loss_share >= _MIN_LOSS_SHARE or self._has_risen
-        )
         if slopes is None or (needs_losses and loss is None):
             return None if self._request_more(MAX_GROWTH_RATIO) else DecisionReason.TOO_FEW_REPORTS
         review.slope, review.has_slope_gain = slopes.mean, self._has_slope_gain(slopes)
@@ -165,6 +173,18 @@ class ProbeReviewer(Reviewer):
             and slopes.typical.get_upper_bound(WORSE_NORMAL_VALUE) < margin
         )
 
+    def _are_slopes_plausible(self) -> bool:
+        """Return whether unconfirmed slopes may decide, because the loss level would refute them.
+
+        It cannot if a minority holds the loss, or if running statistics change the predictions.
+        """
+        gate = self._gate
+        return (
+            gate.loss_level.lowest is not None
+            and not (self._has_risen or self._has_statistics or gate.has_found_harm)
+            and compute_tail_ratio([loss for _, loss in gate.recent_losses]) < _MAX_PLAUSIBLE_TAIL
+        )
+
     def _do_trusted_slopes_suffice(
         self, loss: LossChange, slopes: SlopeChange, slope_scale: float
     ) -> bool:
@@ -206,6 +226,8 @@ class ProbeReviewer(Reviewer):
         # The slopes of gradients are nearly exact, so a drift is the likelier cause of a rise.
         is_suspended = self._has_risen and not review.has_gradients
         slope_scale = None if is_suspended else review.slope_scale
+        if slope_scale is None and self._are_slopes_plausible() and scale:
+            slope_scale = _estimate_loss_scale(self._sample.responses) / scale
         is_trusted = slope_scale is not None and slopes.mean.value < 0
         if is_trusted and loss.estimate.report_count < _REFUTING_REPORT_COUNT:
             pass  # Confirming the slopes again would take many more reports.

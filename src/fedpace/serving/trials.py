@@ -256,7 +256,12 @@ def _learn_from_trial(
         gate.strictness = max(gate.strictness - 1, INITIAL_STRICTNESS - 1)
         return
     if reason != DecisionReason.ACCEPTED:
-        limit = MAX_STRICTNESS if gate.has_found_harm else max(gate.strictness, MAX_STRICTNESS - 1)
+        # Probes are costly, and a single candidate without a gain says little about the next.
+        is_repeated = trial.evidence == Evidence.VALIDATION or any(
+            item.reason == DecisionReason.NOT_BETTER for item in gate.decisions[-2:-1]
+        )
+        limit = max(gate.strictness, INITIAL_STRICTNESS + is_repeated)
+        limit = MAX_STRICTNESS if gate.has_found_harm else limit
         gate.strictness = min(max(gate.strictness, 1) + 1 + gate.has_found_harm, limit)
         return
     strictness = gate.strictness - 1 - (score < _STRONG_SCORE)
