@@ -50,7 +50,7 @@ class RetainedSet:
 
 class Retention:
     def __init__(self, store: ExtentStore, ledger: LedgerView) -> None:
-        self._store, self._ledger = store, ledger
+        self._store, self.ledger = store, ledger
         self._replay_start: tuple[int, list[Extent]] | None = None  # With `pruned_sequence`.
         # A lower bound on the manifest's sequence, which only increases.
         self._manifest_sequence = 0
@@ -58,14 +58,14 @@ class Retention:
         self.is_manifest_known = False
 
     async def refresh_manifest(self) -> None:
-        if self._manifest_sequence < get_retention_start_sequence(self._ledger.state.metadata):
-            self._manifest_sequence = await self._ledger.read_manifest_sequence()
+        if self._manifest_sequence < get_retention_start_sequence(self.ledger.state.metadata):
+            self._manifest_sequence = await self.ledger.read_manifest_sequence()
         self.is_manifest_known = True
 
     def capture_retained_set(self) -> RetainedSet:
         """Return everything but the extents of `read_replay_extents`."""
-        metadata = self._ledger.state.metadata
-        history = capture_history(self._ledger.state, self._ledger.get_unsealed_records())
+        metadata = self.ledger.state.metadata
+        history = capture_history(self.ledger.state, self.ledger.get_unsealed_records())
         retention_start_sequence = get_retention_start_sequence(metadata)
         return RetainedSet(
             metadata.sequence,
@@ -81,7 +81,7 @@ class Retention:
 
     def is_file_in_use(self, file_name: str) -> bool:
         """Return whether it has a gap or a live extent now, as an archived file can have again."""
-        metadata = self._ledger.state.metadata
+        metadata = self.ledger.state.metadata
         return any(name == file_name for _, name in metadata.list_archive_gaps()) or any(
             extent.file_name == file_name for extent in list_live_extents(metadata)
         )

@@ -32,6 +32,9 @@ from fedpace.maintenance.references import FileReferences
 # A pass lists the directory, so passes are further apart on a node with many files.
 _MINIMUM_INTERVAL_SECONDS = 0.5
 _INTERVAL_SECONDS_PER_FILE = 1e-4
+# Each version supersedes files only on the voters. Another node has hardly any garbage, unless its
+# payloads are archived, pruned or erased.
+_NON_VOTER_INTERVAL_SECONDS = 3.0
 
 
 class _HighestNumbers:
@@ -166,7 +169,7 @@ class GarbageCollector:
         self.pinned_files, self.unverified_files = pinned_files, unverified_files
         if replay_error is not None:
             raise replay_error
-        return _compute_interval_seconds(file_count)
+        return _compute_interval_seconds(self._store, self._retention.ledger, file_count)
 
     async def delete_verified_file(self, file_name: str) -> None:
         """Delete it now, since a hung earlier archive can delay the next pass for minutes."""
@@ -269,7 +272,7 @@ class PolicyStateCollector:
     """Deletes superseded policy states. It reads no history, so it never waits for any."""
 
     def __init__(self, store: ExtentStore, ledger: LedgerView) -> None:
-        self._disk, self._ledger = store.locations.disk, ledger
+        self._store, self._disk, self._ledger = store, store.locations.disk, ledger
         self._highest_numbers = _HighestNumbers()
         self._seen_version = -1
         self._superseded_names: list[str] = []
@@ -300,8 +303,18 @@ class PolicyStateCollector:
                 or self._highest_numbers.is_closed(name)
             )
         ]
-        return _compute_interval_seconds(file_count)
+        return _compute_interval_seconds(self._store, self._ledger, file_count)
 
 
-def _compute_interval_seconds(file_count: int) -> float:
-    return max(_MINIMUM_INTERVAL_SECONDS, file_count * _INTERVAL_SECONDS_PER_FILE)
+def _compute_interval_seconds(store: ExtentStore, ledger: LedgerView, file_count: int) -> float:
+    metadata = ledger.state.metadata
+    voter_names = [name for name, member in metadata.members.items() if member.is_voter]
+    has_garbage = (
+        not voter_names
+        or store.locations.node_name in voter_names
+        or metadata.settings.retention.deletes_local_files
+    )
+    return max(
+        _MINIMUM_INTERVAL_SECONDS if has_garbage else _NON_VOTER_INTERVAL_SECONDS,
+        file_count * _INTERVAL_SECONDS_PER_FILE,
+    )

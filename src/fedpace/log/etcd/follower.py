@@ -27,6 +27,8 @@ _WATCH_GRACE_SECONDS = 0.03
 _WATCH_TIMEOUT_SECONDS = 0.3
 # The head is read after this long without a new one, and less often while the log stays idle.
 _POLL_SECONDS, _MAX_POLL_SECONDS, _POLL_TIMEOUT_SECONDS = 0.5, 2.0, 2.0
+# Without a watch. Each poll then also reads records, and requests cause most reads anyway.
+_BATCH_SECONDS = 1.0
 # Above this `interval_factor`, which means over six nodes without a vote, there is no watch.
 _MAX_WATCHING_FACTOR = 2.0
 _MAX_BUFFER_BYTES = 8 << 20
@@ -101,9 +103,10 @@ class Follower:
         idle_count = 0
         while True:
             head = self._head
-            interval_seconds = min(_POLL_SECONDS * (1 + idle_count // 2), _MAX_POLL_SECONDS)
+            base_seconds = _POLL_SECONDS if self._should_watch() else _BATCH_SECONDS
+            interval_seconds = min(base_seconds * (1 + idle_count // 2), _MAX_POLL_SECONDS)
             # The jitter keeps all nodes from applying a version at the same moment.
-            await asyncio.sleep(interval_seconds * random.uniform(0.5, 1))
+            await asyncio.sleep(interval_seconds * random.uniform(0.75, 1.25))
             if self._head == head:
                 # A member that is cut off looks like an idle log, so the others are asked in turn.
                 preferred, voters = self._failover.preferred, self._failover.voters

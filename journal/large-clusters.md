@@ -1,0 +1,35 @@
+# The cost of each further node
+
+## Problem
+
+On five cores, 96 idle nodes never became ready in release 0.3.0. At 50 uploads/s, the median upload took 47 ms with 12 nodes and 1,001 ms with 48. The targets are a start of 96, and a ratio of at most two.
+
+## Changes
+
+Nodes without workers in network namespaces, 1,000 values, a new TLS connection for each request, and only new devices. Each check-in then logs a job too, so the ledger has 100 records/s, twice as many as in 0.3.0. Each row is one run of 48 nodes on five cores, with no steal time unless stated. The load generator used about half a core of them, and its 150 open jobs cap the latency near 1.3 s.
+
+| Source | Idle cores: etcd, other nodes | Loaded cores: etcd, other nodes | Median upload, ms |
+|---|---|---|---|
+| Before | 0.65, 0.77 | 0.84, 2.9 | 1,250 |
+| No barrier in an idle follower; fewer probes | 0.22, 0.65 | 0.83, 2.9 | 1,273 and 1,365 |
+| Also, no watch on nodes without a vote | 0.26, 0.69 | 0.99, 2.6 | 1,352 and 1,239 |
+| Also, a token bucket, six concurrent operations and fewer heartbeats | 0.25, 0.51 | 1.15, 2.3 | 73 and 67 |
+
+With the fourth row's source, 12 nodes had 24 ms, against 283 before. Ninety-six nodes were ready after 49 s, and used 1.4 cores idle. They carried only half of the load, and resumed 13 s after two voters had restarted.
+
+- **An idle follower reads a member's own head,** and asks the members in turn, since one that is cut off looks idle. That needs no Raft entry. Only voters still commit two barriers a second; the other nodes together commit as many as three voters. A check-in still waits for a barrier that began after it.
+- **A probe of the members** starts after twice the best recent latency instead of a fixed 150 ms, and its rounds are further apart in a large cluster. Before, busy cores made every request start one, with three barriers every 0.1 s.
+- **The interval of 3 ms per node** bounds the cluster at about 300 operations/s, and stays. It is now the rate of a token bucket, so a node below its share does not wait 144 ms.
+- **Heartbeats** go to all voters and to twelve other nodes in each round. With 96 nodes, a failed one is noticed up to 2 s later.
+- **Garbage collection** lists the directory of a node without a vote every 3 s instead of 0.5 s, unless its payloads can expire.
+
+## Wrong guesses
+
+- **Barriers alone explain the latency.** Removing them freed half a core at idle and nothing under load.
+- **The watch is most of the rest.** Batched reads saved 0.3 cores on the nodes, and cost etcd half of that. They also add a read to each request.
+
+## What remains
+
+A node without a vote used about 48 ms of CPU time per second. Applying the records took 13, mostly the census at each version and for each new device. Requests took 7, of which half is a P-384 handshake. Every node applies every record, so that part grows with the product of nodes and records.
+
+Not tried: serving recent records from the voters' memory over the peer transport. It would save etcd's JSON range reads, an estimated 0.4 cores here, but is a second path on which a node must not accept another cluster's records.
