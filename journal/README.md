@@ -6,6 +6,9 @@ Each file records one design decision: the problem, every option with its number
 - [A cold start from one good copy](etcd-single-copy.md)
 - [A default policy for models that it was not tuned on](policy-generalization.md)
 - [A rollback holds: the pin](pin.md)
+- [A slow node gives up its roles](slow-nodes.md)
+- [The cost of each further node](large-clusters.md)
+- [Uploads between distant sites](sites.md)
 - [A second model](second-model.md)
 - [Adding, removing, replacing and restarting nodes](membership-commands.md)
 - [Admission from the first minute](admission.md)

@@ -64,3 +64,32 @@ ended it at the start of `failover` and `overload`.
 | `firewalls.coordinator`, `firewalls.ports` | 28: probes accepted a version although devices validate | In a replay of both, `is_distinct` was true for the validators in one clustering only. The first guess, that the firewall had silenced the validators, was wrong. The scores now [accumulate](census.md#biased-subsets). On `2f4ff61`, `firewalls.coordinator` passed at 11% steal time. `firewalls.ports` passed 28 but **failed** 12 at 33%, with 18% of its check-ins unanswered |
 
 Earlier, at a load average of 85, one scenario of the continuous integration (source `8a3062f`) failed check 12, with 5% of its requests unanswered.
+
+## `failover` and `overload` on an idle machine
+
+Source `5343e0b`, seed 1, each on eight cores. Both passed without any change, so their earlier failures on six contended cores did not show a defect.
+
+| Scenario | Steal time | Acknowledged | Longest stall of acknowledgements, of versions | Margin |
+|---|---|---|---|---|
+| `failover` | 2% | 32,869 | 1.0 s, 3.5 s | The limits are 2 s and 6 s |
+| `overload` | 1% | 12,919 | 4.5 s, 4.3 s | The first restoration took 65 s of 90 |
+
+## Slow nodes, sites and voters
+
+Every run is listed, with seed 1. **Steal time came in cycles of 4 s:** about 2 s near zero, then 2 s at three times the mean or more. In one timeline, every node's median latency followed that cycle between 20 ms and over 1 s, and not the seals.
+
+| Source | Scenario | Cores | Steal time | Acknowledged | Result |
+|---|---|---|---|---|---|
+| `eb6c3cd` | `slow_nodes` | 6 | 44% | 10,731 | **Failed:** two nodes did not answer `/ready` in 2 s while all were slow. None had declared itself slow. One `strace` stopped every system call of all nodes, so each node now has its own. The run also showed [a late handover](slow-nodes.md#what-failed) |
+| `eb6c3cd` | `sites.distant` | 6 | | | **No start:** the harness's relay imported the wrong `operator` module |
+| `91eca1e`, without voter replacement | `voters.restart` | 4 | 24% | 344 | **Failed,** as it must: no service within 90 s |
+| With voter replacement | `voters.restart` | 4 | 33% | 3,666 | Passed. The two voters resumed within 18 s |
+| The same | `voters.six_losses` | 4 | 30% | 16,402 | **Failed** 37 only, with gaps of 3.1 s in the examples, while the six empty nodes returned. Each vote was restored within 48 s. The scenario has since got six cores, like `successive_losses` with its seven nodes |
+| The same | `voters.flapping_node` | 4 | 17% | 7,874 | Passed |
+| The same | `voters.flapping_link` | 4 | 29% | 8,873 | Passed |
+| The same | `cut_off_old_disks` | 4 | 27% | 8,580 | **Failed:** a second cluster; see below |
+| The same | `voters.one_old_disk` | 4 | 17% | 9,836 | Passed. The old disk was then chosen at random |
+| `2116f71` | `voters.two_old_disks` | 4 | 26% | 9,609 | Passed |
+| `8287094`, with delegates | `sites.distant` | 6 | 34% | 13,558 | **Failed** 33's service clause only. Each loss stalled for 2.0 s. Gaps of 3.0 to 3.9 s followed the return, most while the vote moved back, which took 26 s and three invitations |
+
+**Two old disks behind a partition form a second cluster.** All three first voters had been replaced. Two returned from early copies, and the third had stopped first, so none knew a later voter. They served version 10 beside the real cluster's 160, and went on after the partition had healed. That exceeds the [fault bound](voter-membership.md), since no reachable node could reveal it. The run was first named `voters.two_old_disks`; it now runs only by name, and that name has the same disks with a working network. A cold start has since asked the spare nodes first, and a voter that learns of three other voters exits.

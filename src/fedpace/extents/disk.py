@@ -34,6 +34,14 @@ _MAX_RECENT_WRITE_COUNT = 8192
 _NAMES_PER_BATCH = 2048
 
 
+def _is_written(extent: Extent, get_length: Callable[[tuple[str, int], int], int]) -> bool:
+    end = extent.offset + extent.length
+    return all(
+        get_length((extent.file_name, offset), 0) >= min(CHUNK_BYTES, end - offset)
+        for offset in range(extent.offset, end, CHUNK_BYTES)
+    )
+
+
 class LocalDisk:
     def __init__(self, directory: Path, config: StorageConfig, status: StorageStatus) -> None:
         self.files = LocalFiles(directory)
@@ -45,6 +53,7 @@ class LocalDisk:
         self._queued_bytes = 0
         self._is_closed = False
         self._recent_writes: dict[tuple[str, int], int] = {}
+        self._has_written = asyncio.Event()
         # A worker process replaces this, to report its writes to the ledger process.
         self.on_write: Callable[[str, int, int], None] = self.record_write
 
@@ -76,6 +85,13 @@ class LocalDisk:
         self._recent_writes[file_name, offset] = length
         if len(self._recent_writes) > _MAX_RECENT_WRITE_COUNT:
             del self._recent_writes[next(iter(self._recent_writes))]
+        self._has_written.set()
+
+    async def wait_for_write(self, extent: Extent) -> None:
+        """Return once this node has fsynced the whole extent. No record may refer to it yet."""
+        while not _is_written(extent, self._recent_writes.get):
+            self._has_written.clear()
+            await self._has_written.wait()
 
     async def write_extents(self, contents: Mapping[Extent, ByteBuffer]) -> None:
         """Store one or more extents of one file durably."""
@@ -89,11 +105,7 @@ class LocalDisk:
 
     def confirm_recent_write(self, extent: Extent) -> bool:
         """Return whether this node has fsynced the whole extent, and forget that it has."""
-        end = extent.offset + extent.length
-        return all(
-            self._recent_writes.pop((extent.file_name, offset), 0) >= min(CHUNK_BYTES, end - offset)
-            for offset in range(extent.offset, end, CHUNK_BYTES)
-        )
+        return _is_written(extent, self._recent_writes.pop)
 
     async def delete_file(self, file_name: str) -> None:
         freed_bytes = await self.run_read(self.files.delete_file, file_name)

@@ -8,7 +8,8 @@ import asyncio
 import contextlib
 import time
 from collections import defaultdict
-from collections.abc import Coroutine, Sequence
+from collections.abc import Callable, Coroutine, Sequence
+from functools import partial
 from typing import Any
 
 from fedpace.errors import FedpaceError, UnavailableError
@@ -64,9 +65,16 @@ class ExtentWriter:
                 self._start_task(self._probe_node(name))
 
     async def append(
-        self, kind: FileKind, parts: Sequence[ByteBuffer], reservation: Reservation | None = None
+        self,
+        kind: FileKind,
+        parts: Sequence[ByteBuffer],
+        reservation: Reservation | None = None,
+        on_local_copy: Callable[[Extent], None] | None = None,
     ) -> Extent:
-        """Calls that share a `reservation` must have the same content and incarnation."""
+        """Calls that share a `reservation` must have the same content and incarnation.
+
+        `on_local_copy` gets each attempt's extent once this node has fsynced all of it.
+        """
         reservation = reservation or Reservation()
         allocator = self.allocator
         if allocator is None:
@@ -78,7 +86,7 @@ class ExtentWriter:
             file, offset = reservation.get_range(allocator, kind, length)
             checksum = None
             try:
-                checksum = await self._write_chunks(file, offset, views)
+                checksum = await self._write_chunks(file, offset, views, on_local_copy)
             except UnavailableError:
                 # Retry once or twice, and only if there are other nodes to try.
                 tried_holders.update(file.holders)
@@ -103,9 +111,15 @@ class ExtentWriter:
             task.cancel()
         await asyncio.gather(*self._tasks, return_exceptions=True)
 
-    async def _write_chunks(self, file: OpenFile, offset: int, views: list[memoryview]) -> int:
+    async def _write_chunks(
+        self,
+        file: OpenFile,
+        offset: int,
+        views: list[memoryview],
+        on_local_copy: Callable[[Extent], None] | None,
+    ) -> int:
         """Return the checksum. Each chunk is copied first, so no write refers to `views`."""
-        hasher = create_hasher()
+        hasher, start, length = create_hasher(), offset, sum(map(len, views))
         copies: dict[str, _CopyTask | None] = dict.fromkeys(file.holders)
         for chunk in split_into_chunks(views) if views else ():
             blocks = copy_to_blocks(chunk)
@@ -119,6 +133,10 @@ class ExtentWriter:
                 )
                 for holder, previous in copies.items()
             }
+            local_task = tasks.get(self._locations.node_name)
+            if on_local_copy and local_task and offset + len(blocks) >= start + length:
+                extent = Extent(file.name, start, length, hasher.intdigest(), file.holders)
+                local_task.add_done_callback(partial(_report_copy, on_local_copy, extent))
             try:
                 domains = self._locations.placement.domains
                 await _wait_for_quorum(tasks, domains, compute_timeout_seconds(len(blocks)))
@@ -198,6 +216,11 @@ class ExtentWriter:
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
         return task
+
+
+def _report_copy(callback: Callable[[Extent], None], extent: Extent, task: _CopyTask) -> None:
+    if not task.cancelled() and task.result() is None:
+        callback(extent)
 
 
 async def _wait_for_quorum(

@@ -3,6 +3,7 @@
 import asyncio
 from contextlib import AsyncExitStack
 from dataclasses import dataclass
+from functools import partial
 
 from fedpace.extents.store import ExtentStore
 from fedpace.history.seal_reader import SealReader
@@ -38,6 +39,7 @@ from fedpace.server.redundancy.copy_counter import run_copy_counter
 from fedpace.server.redundancy.voter_manager import VoterManager
 from fedpace.server.redundancy.voter_role import create_supervisor, open_etcd_log, run_as_voter
 from fedpace.server.replica.broadcast import Broadcast
+from fedpace.server.replica.delegation import Delegation
 from fedpace.server.replica.heartbeats import HeartbeatMonitor
 from fedpace.server.replica.refusal_log import RefusalLog
 from fedpace.server.replica.replica import Replica
@@ -161,6 +163,13 @@ def start_services(
             storage.peer_server,
             storage.peer_client,
             storage.supervisor,
+        )
+        assert isinstance(storage.log, EtcdLog)
+        replica.delegation = Delegation(
+            storage.log, store.locations, storage.peer_server, storage.peer_client
+        )
+        group.create_task(
+            replica.delegation.run(partial(setattr, front_end.reader.shared, "is_leader_distant"))
         )
         leadership.slowness = slowness.state
         group.create_task(slowness.run())

@@ -7,7 +7,7 @@ from typing import NoReturn, TypeVar
 
 from fedpace.errors import FedpaceError, InvariantError, UnavailableError
 from fedpace.ledger.records import Member
-from fedpace.log.etcd import keyspace
+from fedpace.log.etcd import keyspace, membership
 from fedpace.log.etcd.failover import Failover
 from fedpace.log.etcd.follower import RETRY_SECONDS, Follower
 from fedpace.log.etcd.gateway import CompactedError
@@ -61,6 +61,13 @@ class EtcdLog(LedgerLog):
         sequence_offset = await self._get_sequence_offset()
         head = await self._run_operation(keyspace.read_head)
         return self._observe_head(head) + sequence_offset
+
+    async def read_leader_name(self) -> str:
+        """Return the node that the preferred member takes for the leader, or "". It is a hint."""
+        voter = self._failover.preferred
+        status = await membership.read_member_status(self._gateway, voter)
+        members = await membership.list_members(self._gateway, voter)
+        return next((member.name for member in members if member.id == status.leader), "")
 
     async def wait_for_voter(self, voter: Member, sequence: int) -> None:
         """Return once the member of `voter` has applied the committed record `sequence`."""

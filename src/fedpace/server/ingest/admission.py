@@ -5,7 +5,9 @@ read from the applied state.
 """
 
 import time
+from contextlib import suppress
 
+from fedpace.errors import FedpaceError
 from fedpace.extents.store import ExtentStore
 from fedpace.history.seal_reader import SealReader
 from fedpace.ledger.check_in import compute_pause_wait
@@ -23,6 +25,7 @@ from fedpace.server.ingest import calls
 from fedpace.server.ingest.calls import StoredSegment
 from fedpace.server.ingest.spool import Spool
 from fedpace.server.ingest.upload_request import UploadRequest
+from fedpace.server.replica.delegation import DISTANT_SECONDS
 from fedpace.server.replica.receipts import build_pending_receipt, build_receipt, find_update
 from fedpace.server.replica.replica import Replica
 from fedpace.server.stale_data.guard import StaleDataGuard
@@ -53,6 +56,7 @@ class Admission:
         channel.add_handler(calls.ADMIT_UPLOAD, self._admit_upload)
         channel.add_handler(calls.RESOLVE_UPLOAD, self._resolve_upload)
         channel.add_handler(calls.COMMIT_SEGMENT, self._commit_segment)
+        channel.add_handler(calls.DELEGATE_SEGMENT, self._delegate_segment)
         channel.add_handler(calls.SIGN_POSITION, lambda _: self._stale_data_guard.sign_position())
         channel.add_handler(calls.RECORD_REFUSAL, self._record_refusal)
         self._spool.add_handlers(channel)
@@ -81,11 +85,22 @@ class Admission:
             await self._replica.confirm_applied_records()
         return receipt
 
-    async def _commit_segment(self, segment: StoredSegment) -> list[Receipt | None]:
+    async def _delegate_segment(self, segment: StoredSegment) -> list[Receipt | None] | None:
+        delegation = self._replica.delegation
+        if delegation is not None and delegation.find_delegate([segment.extent]):
+            with suppress(FedpaceError):
+                return await self._commit_segment(segment, is_delegated=True)
+        return None
+
+    async def _commit_segment(
+        self, segment: StoredSegment, *, is_delegated: bool = False
+    ) -> list[Receipt | None]:
         replica, start_time = self._replica, time.monotonic()
+        if replica.delegation and (is_delegated or segment.write_seconds >= DISTANT_SECONDS):
+            replica.delegation.request_refresh()
         version, headers = replica.state.version, segment.headers
         is_fully_accepted = await replica.commit_segment(
-            segment.incarnation, (segment.extent, headers)
+            segment.incarnation, (segment.extent, headers), is_delegated=is_delegated
         )
         reach_failpoint("upload.after_append")
         receipts = self._build_receipts(headers, version if is_fully_accepted else None)

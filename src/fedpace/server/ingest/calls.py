@@ -10,7 +10,7 @@ from fedpace.transport.calls import Call
 
 
 class StoredSegment(msgspec.Struct, frozen=True, array_like=True):
-    """A segment that a quorum has fsynced. `incarnation` was read before the write."""
+    """`incarnation` was read before the write."""
 
     incarnation: int
     extent: Extent
@@ -36,6 +36,10 @@ RESOLVE_UPLOAD = Call[UploadRequest, Receipt | None](
 # A receipt for each header, or None where the upload needs RESOLVE_UPLOAD.
 COMMIT_SEGMENT = Call[StoredSegment, list[Receipt | None]](
     "commit_segment", StoredSegment, list[Receipt | None]
+)
+# The same for a segment that only this node has fsynced so far. None: call COMMIT_SEGMENT later.
+DELEGATE_SEGMENT = Call[StoredSegment, list[Receipt | None] | None](
+    "delegate_segment", StoredSegment, list[Receipt | None] | None
 )
 # A position that is not before any receipt so far.
 SIGN_POSITION = Call[None, str]("sign_position", None, str)

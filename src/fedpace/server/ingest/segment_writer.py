@@ -10,7 +10,8 @@ from concurrent.futures import ThreadPoolExecutor
 from dataclasses import dataclass
 
 from fedpace.extents.store import ExtentStore
-from fedpace.ledger.records import UpdateHeader
+from fedpace.ledger.records import Extent, UpdateHeader
+from fedpace.log.etcd.failover import start_task
 from fedpace.model.encoding import (
     ByteBuffer,
     compute_payload_norm,
@@ -23,7 +24,7 @@ from fedpace.model.schema import ModelSchema
 from fedpace.protocol.messages import Receipt
 from fedpace.protocol.reasons import RefusedError
 from fedpace.runtime.failpoints import reach_failpoint
-from fedpace.server.ingest.calls import COMMIT_SEGMENT, StoredSegment
+from fedpace.server.ingest.calls import COMMIT_SEGMENT, DELEGATE_SEGMENT, StoredSegment
 from fedpace.server.ingest.throttle import CommitThrottle
 from fedpace.server.ingest.upload_request import UploadRequest, validate_payload
 from fedpace.server.replica.batching import BURST_COUNT, Batcher, compute_batch_interval
@@ -124,10 +125,23 @@ class SegmentWriter:
         # Read before the write: a fence in between must invalidate the record.
         incarnation, start_time = self._reader.view.incarnation, time.monotonic()
         reach_failpoint("upload.before_segment")
-        extent = await self._store.append("payload", [upload.payload for upload in uploads])
+        delegations: list[asyncio.Future[list[Receipt | None] | None]] = []
+
+        def build_segment(extent: Extent) -> StoredSegment:
+            return StoredSegment(incarnation, extent, headers, time.monotonic() - start_time)
+
+        def delegate_segment(extent: Extent) -> None:
+            call = self._ledger.call(DELEGATE_SEGMENT, build_segment(extent))
+            delegations.append(start_task(call))
+
+        extent = await self._store.writer.append(
+            "payload",
+            [upload.payload for upload in uploads],
+            on_local_copy=delegate_segment if self._reader.shared.is_leader_distant else None,
+        )
         reach_failpoint("upload.after_segment")
-        segment = StoredSegment(incarnation, extent, headers, time.monotonic() - start_time)
-        receipts = await self._ledger.call(COMMIT_SEGMENT, segment)
+        receipts = await delegations[0] if delegations else None
+        receipts = receipts or await self._ledger.call(COMMIT_SEGMENT, build_segment(extent))
         for upload, receipt in zip(uploads, receipts, strict=True):
             upload.receipt = receipt
         self._throttle.record_commit(time.monotonic() - start_time)

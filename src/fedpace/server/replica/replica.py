@@ -9,6 +9,7 @@ import time
 from collections.abc import Callable
 from contextlib import aclosing, suppress
 from dataclasses import dataclass
+from functools import partial
 from typing import NoReturn
 
 import msgspec
@@ -32,6 +33,7 @@ from fedpace.runtime.retries import retry_until_available
 from fedpace.server.activity import Activity
 from fedpace.server.replica.batching import BURST_COUNT, Batcher, compute_batch_interval
 from fedpace.server.replica.clock import LedgerClock
+from fedpace.server.replica.delegation import Delegation
 from fedpace.server.replica.ledger_copies import LedgerCopies
 
 RETRY_SECONDS = 0.2
@@ -91,8 +93,14 @@ class Replica:
         self._changed, self._answered = asyncio.Event(), asyncio.Event()
         # None is a barrier. An append that starts later is a barrier too, so one operation on the
         # log serves a whole batch.
-        self._operations: Batcher[_SegmentCommit | None] = Batcher(
-            self._run_operation,
+        self._operations = self._create_batcher(is_delegated=False)
+        # Separate, so that a failed delegate delays no barrier.
+        self._delegated_operations = self._create_batcher(is_delegated=True)
+        self.delegation: Delegation | None = None  # Set in a cluster, before the node serves.
+
+    def _create_batcher(self, *, is_delegated: bool) -> Batcher[_SegmentCommit | None]:
+        return Batcher(
+            partial(self._run_operation, is_delegated=is_delegated),
             max_batch_size=sys.maxsize,
             max_concurrent_batches=_MAX_CONCURRENT_OPERATIONS,
             get_interval_seconds=lambda: compute_batch_interval(len(self.state.members)),
@@ -133,6 +141,7 @@ class Replica:
             group.create_task(self._operations.run())
             if not self.is_embedded:
                 group.create_task(self._probe_quorum())
+                group.create_task(self._delegated_operations.run())
                 group.create_task(self.ledger_copies.run())
             group.create_task(self._follow_log())
 
@@ -169,16 +178,20 @@ class Replica:
     async def commit_record(self, record: Record) -> bool:
         return await self._commit_and_count(record) is not None
 
-    async def _commit_and_count(self, record: Record) -> int | None:
+    async def _commit_and_count(self, record: Record, *, is_delegated: bool = False) -> int | None:
         """Return the number of updates that `record` added, or None if it was invalid."""
         if isinstance(record, records.TimedRecord):
             record = msgspec.structs.replace(record, event_time_seconds=self.clock.get_time())
         data = encode_record(record, self.state.format_version)
         results = self._commit_results.setdefault(data, [])
         try:
-            await self._wait_until_applied(await self.log.append_record(data))
+            if is_delegated and self.delegation is not None:
+                sequence = await self.delegation.append_record(list(record.get_extents()), data)
+            else:
+                sequence = await self.log.append_record(data)
+            await self._wait_until_applied(sequence)
         except UnavailableError:
-            self.has_quorum = False
+            self.has_quorum &= is_delegated
             raise
         finally:
             self._commit_results.pop(data, None)
@@ -186,12 +199,16 @@ class Replica:
             raise UnavailableError("the record was sealed before this node applied it")
         return max((count for count in results if count is not None), default=None)
 
-    async def commit_segment(self, incarnation: int, segment: Segment) -> bool:
+    async def commit_segment(
+        self, incarnation: int, segment: Segment, *, is_delegated: bool = False
+    ) -> bool:
         """Return once this node has applied a valid record of the segment.
 
         True: that record added every one of its updates. False: it may have ignored some.
+        With `is_delegated`, only this node needs to have fsynced the segment so far.
         """
-        await self._operations.submit(commit := _SegmentCommit(incarnation, segment))
+        operations = self._delegated_operations if is_delegated else self._operations
+        await operations.submit(commit := _SegmentCommit(incarnation, segment))
         if commit.error is not None:
             raise type(commit.error)(*commit.error.args)
         return commit.is_fully_accepted
@@ -270,7 +287,9 @@ class Replica:
             return 1.0
         return max(sum(not item.is_voter for item in members.values()) / _PROBING_NODE_COUNT, 1.0)
 
-    async def _run_operation(self, batch: list[_SegmentCommit | None]) -> None:
+    async def _run_operation(
+        self, batch: list[_SegmentCommit | None], *, is_delegated: bool
+    ) -> None:
         state, commits = self.state, dict[records.Extent, _SegmentCommit]()
         incarnation = self.incarnation
         closed_number = state.closed_file_numbers.get(self.node_name, 0)
@@ -285,7 +304,8 @@ class Replica:
         async def commit_segments(record: Record) -> FedpaceError | None:
             error, own_commits = None, [commits[extent] for extent in record.get_extents()]
             try:
-                if (added_count := await self._commit_and_count(record)) is not None:
+                added_count = await self._commit_and_count(record, is_delegated=is_delegated)
+                if added_count is not None:
                     header_count = sum(len(commit.segment[1]) for commit in own_commits)
                     for commit in own_commits:
                         commit.is_fully_accepted = added_count == header_count

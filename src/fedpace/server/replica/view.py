@@ -24,6 +24,7 @@ class SharedValues(ctypes.Structure):
 
     _fields_ = (
         ("view_number", ctypes.c_int64),
+        ("is_leader_distant", ctypes.c_bool),  # See `Delegation`.
         ("excess_seconds", ctypes.c_double),
         ("is_limiting_commits", ctypes.c_bool),
         ("is_limiting_requests", ctypes.c_bool),

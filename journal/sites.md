@@ -1,0 +1,34 @@
+# Uploads between distant sites
+
+## Problem
+
+With three sites 80 ms apart, the median upload took 336 ms in release 0.3.0, against a target of 250. On separate machines it took 425 to 566 ms outside one site.
+
+## Where the time went
+
+Three nodes in namespaces, a relay that delays their packets, BBR, 20 uploads/s of 200 KB. Medians in ms, of single runs.
+
+| Source | Steal time | Payload, at a follower | Its record | Whole upload, all nodes |
+|---|---|---|---|---|
+| With [the changes for large clusters](large-clusters.md) | 6%, 15% | 150 | 291 to 331 | 329, 380 |
+| Also, a node stays on its own member | 3% | 125 to 128 | 170 to 173 | 303 |
+
+With a delegate, two such runs had 29 and 38% steal time, and medians of 1.9 and 1.8 s, since the relay was starved. A run with 4 KB updates at 38% showed the mechanism: at one follower, the payload and its record took 178 ms together, where a payload took 90 ms and an ordinary append 179.
+
+**Nodes changed members at random.** Every request at a follower exceeded the 150 ms that start a probe. The probe prefers the first member that commits, and the distant leader ties with the local follower, at two round trips each. Each change reopened the watch, and records then came by range reads from another site. Now the probe's delay follows the best recent latency, and the current member gets a head start of a third.
+
+**Three round trips remained:** one for the payload, and two for a follower's append. That is 240 ms for two thirds of the nodes before any work, so no tuning could reach the target.
+
+| Option | Round trips | Verdict |
+|---|---|---|
+| Append while the payload is in flight | 2 | The ledger could name a payload that is not durable, and a retry would be acknowledged from it |
+| Treat an entry as committed once the follower has stored it | 2 | True for three voters, but it is consensus code of our own |
+| **Send the record to a holder in the leader's site, which appends it after its own fsync** | 2 | Built: `server/replica/delegation.py` |
+
+The writer sends the record only after its own fsync, and only to a holder in another domain, so the two copies exist before the append. If the call fails or takes 1 s, the segment commits in the ordinary way; a second copy of its record adds no update. It is used only where the least round trip ever measured to the leader is 10 ms or more, so a busy local network never turns it on. Delegated segments have their own batches, and no longer carry the check-ins' barriers.
+
+## Not solved
+
+- BBR paces a payload over about half a round trip. etcd's connections are paced too.
+- Without declared domains, only the leader's own node can be a delegate, so with over three nodes most uploads still take three round trips.
+- While two voters share a site after a loss, each receipt also waits for the third.
