@@ -8,6 +8,7 @@ import psutil
 import pytest
 
 from fedpace.log.etcd import membership
+from fedpace.log.etcd.follower import Follower
 from fedpace.log.etcd.gateway import Gateway
 from tests.support.etcd_cluster import EtcdCluster, read_records
 from tests.support.waiting import poll_until
@@ -56,6 +57,20 @@ async def test_node_of_a_large_cluster_follows_without_a_watch(cluster: EtcdClus
     await log.close()
     assert not watched_voters
     assert records[:40] == (await read_records(cluster.log, head, 40))[:40]
+
+
+async def test_node_without_a_watch_reads_a_reported_record_at_once(
+    cluster: EtcdCluster, monkeypatch
+):
+    monkeypatch.setattr(Follower, "_poll_head", lambda _: asyncio.sleep(0))
+    log = cluster.create_log("node9")
+    log.set_interval_factor(3)
+    async with contextlib.aclosing(log.follow_records(await log.read_head() - 1)) as batches:
+        await anext(batches)
+        await cluster.append_records(1)
+        await log.observe_sequence(sequence := max(cluster.acknowledged))
+        assert (await asyncio.wait_for(anext(batches), 30))[0] == cluster.acknowledged[sequence]
+    await log.close()
 
 
 @pytest.mark.timeout(120)

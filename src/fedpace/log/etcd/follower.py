@@ -103,7 +103,7 @@ class Follower:
         idle_count = 0
         while True:
             head = self._head
-            base_seconds = _POLL_SECONDS if self._should_watch() else _BATCH_SECONDS
+            base_seconds = _POLL_SECONDS if self.should_watch() else _BATCH_SECONDS
             interval_seconds = min(base_seconds * (1 + idle_count // 2), _MAX_POLL_SECONDS)
             # The jitter keeps all nodes from applying a version at the same moment.
             await asyncio.sleep(interval_seconds * random.uniform(0.75, 1.25))
@@ -135,19 +135,17 @@ class Follower:
             lambda voter: keyspace.read_records(self._gateway, voter, after, self._head, count)
         )
 
-    def _should_watch(self) -> bool:
+    def should_watch(self) -> bool:
         return self._failover.interval_factor <= _MAX_WATCHING_FACTOR
 
     async def _maintain_watch(self) -> None:
         while True:
-            while not self._should_watch():
+            while not self.should_watch():
                 await asyncio.sleep(_MAX_POLL_SECONDS)
             task = start_task(self._consume_watch(voter := self._failover.preferred))
             try:
                 # A member that has lost the preference may be slow, and its watch with it.
-                while (
-                    not task.done() and voter == self._failover.preferred and self._should_watch()
-                ):
+                while not task.done() and voter == self._failover.preferred and self.should_watch():
                     expected_revision, start_revision = self._head.revision, self._watch_revision
                     await asyncio.wait([task], timeout=_WATCH_TIMEOUT_SECONDS)
                     # Opening includes a TLS handshake, so it gets more time.

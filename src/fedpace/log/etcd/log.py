@@ -19,6 +19,8 @@ from fedpace.log.log_encoding import validate_record_size
 from fedpace.transport.tls import TlsFiles
 
 _Result = TypeVar("_Result")
+# The leader's commit reaches a member at about the same time as that node's answer.
+_LOCAL_HEAD_READ_COUNT, _LOCAL_HEAD_INTERVAL_SECONDS = 8, 0.01
 
 
 class EtcdLog(LedgerLog):
@@ -61,6 +63,20 @@ class EtcdLog(LedgerLog):
         sequence_offset = await self._get_sequence_offset()
         head = await self._run_operation(keyspace.read_head)
         return self._observe_head(head) + sequence_offset
+
+    async def observe_sequence(self, sequence: int) -> None:
+        """Make the followers read through `sequence`, which another node has appended.
+
+        One without a watch would otherwise wait for its next poll.
+        """
+        if all(follower.should_watch() for follower in self._followers):
+            return
+        version = sequence - await self._get_sequence_offset()
+        for _ in range(_LOCAL_HEAD_READ_COUNT):
+            if self._observe_head(await self._run_operation(keyspace.read_local_head)) >= version:
+                return
+            await asyncio.sleep(_LOCAL_HEAD_INTERVAL_SECONDS)
+        await self.read_head()
 
     async def read_leader_name(self) -> str:
         """Return the node that the preferred member takes for the leader, or "". It is a hint."""

@@ -187,6 +187,8 @@ class Replica:
         try:
             if is_delegated and self.delegation is not None:
                 sequence = await self.delegation.append_record(list(record.get_extents()), data)
+                if self.state.sequence < sequence and isinstance(self.log, EtcdLog):
+                    await self.log.observe_sequence(sequence)
             else:
                 sequence = await self.log.append_record(data)
             await self._wait_until_applied(sequence)
