@@ -20,6 +20,7 @@ With the fourth row's source, 12 nodes had 24 ms, against 283 before. Ninety-six
 - **An idle follower reads a member's own head,** and asks the members in turn, since one that is cut off looks idle. That needs no Raft entry. Only voters still commit two barriers a second; the other nodes together commit as many as three voters. A check-in still waits for a barrier that began after it.
 - **A probe of the members** starts after twice the best recent latency instead of a fixed 150 ms, and its rounds are further apart in a large cluster. Before, busy cores made every request start one, with three barriers every 0.1 s.
 - **The interval of 3 ms per node** bounds the cluster at about 300 operations/s, and stays. It is now the rate of a token bucket, so a node below its share does not wait 144 ms.
+- **Two concurrent operations** make batches grow on a busy node, so six apply only while even the fastest recent operation took over 30 ms, as between sites. The table's runs had six throughout.
 - **Heartbeats** go to all voters and to twelve other nodes in each round. With 96 nodes, a failed one is noticed up to 2 s later.
 - **Garbage collection** lists the directory of a node without a vote every 3 s instead of 0.5 s, unless its payloads can expire.
 

@@ -2,7 +2,17 @@ import asyncio
 
 import pytest
 
-from fedpace.server.replica.batching import Batcher
+from fedpace.server.replica.batching import Batcher, LatencyFloor
+
+
+def test_latency_floor_follows_a_lasting_delay_but_not_a_busy_minute():
+    floor = LatencyFloor()
+    assert not floor.exceeds(0.03)
+    floor.add_duration(0.003, now=1000)
+    for now in range(1001, 1300):
+        floor.add_duration(0.16, now)
+        # It doubles each minute, and 0.003 * 2 ** (200 / 60) is just over 0.03.
+        assert floor.exceeds(0.03) == (now >= 1200)
 
 
 @pytest.mark.parametrize("burst_count", [1, 4])

@@ -1,6 +1,7 @@
 """Shares one round trip among many concurrent requests."""
 
 import asyncio
+import math
 import time
 from collections import deque
 from collections.abc import Awaitable, Callable
@@ -17,11 +18,26 @@ _INTERVAL_SECONDS_PER_NODE = 0.003
 _MINIMUM_INTERVAL_SECONDS = 0.008
 # A node below its share of that rate starts this many batches without waiting for the interval.
 BURST_COUNT = 4
+_FLOOR_DOUBLING_SECONDS = 60.0
 
 
 def compute_batch_interval(node_count: int) -> float:
     """Return the least mean time between a node's operations on the log."""
     return max(_INTERVAL_SECONDS_PER_NODE * node_count, _MINIMUM_INTERVAL_SECONDS)
+
+
+class LatencyFloor:
+    """The least recent duration of an operation. Distance raises it, and a busy period hardly."""
+
+    def __init__(self) -> None:
+        self._seconds, self._time = math.inf, 0.0
+
+    def add_duration(self, seconds: float, now: float) -> None:
+        doubling_count = min((now - self._time) / _FLOOR_DOUBLING_SECONDS, 16)
+        self._seconds, self._time = min(seconds, self._seconds * 2**doubling_count), now
+
+    def exceeds(self, seconds: float) -> bool:
+        return seconds < self._seconds < math.inf
 
 
 class Batcher(Generic[_Item]):
@@ -46,7 +62,8 @@ class Batcher(Generic[_Item]):
         self._max_batch_size = max_batch_size
         self._get_interval_seconds = get_interval_seconds
         self._wait_before_batch, self._burst_count = wait_before_batch, burst_count
-        self._slots = asyncio.Semaphore(max_concurrent_batches)
+        self.max_concurrent_batches = max_concurrent_batches
+        self._has_free_slot = asyncio.Event()
         self._queue: deque[tuple[_Item, asyncio.Future[None]]] = deque()
         self._has_items = asyncio.Event()
         self._running_count = 0
@@ -66,7 +83,9 @@ class Batcher(Generic[_Item]):
         async with asyncio.TaskGroup() as group:
             while True:
                 await self._has_items.wait()
-                await self._slots.acquire()
+                while self._running_count >= self.max_concurrent_batches:
+                    self._has_free_slot.clear()
+                    await self._has_free_slot.wait()
                 wait_seconds = start_time + self._get_interval_seconds() - time.monotonic()
                 if wait_seconds > 0 and len(self._queue) < self._max_batch_size:
                     await asyncio.sleep(wait_seconds)
@@ -77,20 +96,20 @@ class Batcher(Generic[_Item]):
                 earliest_time = now - (self._burst_count - 1) * interval_seconds
                 start_time = min(max(start_time + interval_seconds, earliest_time), now)
                 count = min(len(self._queue), self._max_batch_size)
+                self._running_count += 1
                 group.create_task(self._run_batch([self._queue.popleft() for _ in range(count)]))
                 if not self._queue:
                     self._has_items.clear()
 
     async def _run_batch(self, batch: list[tuple[_Item, asyncio.Future[None]]]) -> None:
         failure = None
-        self._running_count += 1
         try:
             await self._process_batch([item for item, _ in batch])
         except FedpaceError as error:
             failure = error
         finally:
             self._running_count -= 1
-            self._slots.release()
+            self._has_free_slot.set()
         for _, future in batch:
             if future.done():
                 continue

@@ -31,15 +31,22 @@ from fedpace.log.etcd.log import EtcdLog
 from fedpace.log.ledger_log import LedgerLog, Manifest, TrimmedError
 from fedpace.runtime.retries import retry_until_available
 from fedpace.server.activity import Activity
-from fedpace.server.replica.batching import BURST_COUNT, Batcher, compute_batch_interval
+from fedpace.server.replica.batching import (
+    BURST_COUNT,
+    Batcher,
+    LatencyFloor,
+    compute_batch_interval,
+)
 from fedpace.server.replica.clock import LedgerClock
 from fedpace.server.replica.delegation import Delegation
 from fedpace.server.replica.ledger_copies import LedgerCopies
 
 RETRY_SECONDS = 0.2
 _APPLY_TIMEOUT_SECONDS = 5.0
-# A request waits for a free slot and then for its own round trip, which between sites is 160 ms.
-_MAX_CONCURRENT_OPERATIONS = 6
+# With one, a request would wait for the rest of an operation's round trip and then for its own.
+# With more, batches would not grow on a busy node. Between sites that wait is idle time.
+_MAX_CONCURRENT_OPERATIONS, _MAX_DISTANT_OPERATIONS = 2, 6
+_DISTANT_OPERATION_SECONDS = 0.03
 # A node that has had no answer from the ledger for the interval asks, and after the timeout counts
 # as cut off. The timeout is longer than an election.
 _PROBE_INTERVAL_SECONDS, _PROBE_TIMEOUT_SECONDS = 0.5, 2.0
@@ -93,6 +100,7 @@ class Replica:
         self._changed, self._answered = asyncio.Event(), asyncio.Event()
         # None is a barrier. An append that starts later is a barrier too, so one operation on the
         # log serves a whole batch.
+        self._latency_floor = LatencyFloor()
         self._operations = self._create_batcher(is_delegated=False)
         # Separate, so that a failed delegate delays no barrier.
         self._delegated_operations = self._create_batcher(is_delegated=True)
@@ -100,9 +108,13 @@ class Replica:
 
     def _create_batcher(self, *, is_delegated: bool) -> Batcher[_SegmentCommit | None]:
         return Batcher(
-            partial(self._run_operation, is_delegated=is_delegated),
+            partial(self._run_operation, is_delegated=True)
+            if is_delegated
+            else self._time_operation,
             max_batch_size=sys.maxsize,
-            max_concurrent_batches=_MAX_CONCURRENT_OPERATIONS,
+            max_concurrent_batches=(
+                _MAX_DISTANT_OPERATIONS if is_delegated else _MAX_CONCURRENT_OPERATIONS
+            ),
             get_interval_seconds=lambda: compute_batch_interval(len(self.state.members)),
             burst_count=BURST_COUNT,
         )
@@ -288,6 +300,16 @@ class Replica:
         if self.node_name in members and members[self.node_name].is_voter:
             return 1.0
         return max(sum(not item.is_voter for item in members.values()) / _PROBING_NODE_COUNT, 1.0)
+
+    async def _time_operation(self, batch: list[_SegmentCommit | None]) -> None:
+        start_time, answer_count = time.monotonic(), self._answer_count
+        await self._run_operation(batch, is_delegated=False)
+        if self._answer_count != answer_count and not self.is_embedded:
+            self._latency_floor.add_duration((now := time.monotonic()) - start_time, now)
+            is_distant = self._latency_floor.exceeds(_DISTANT_OPERATION_SECONDS)
+            self._operations.max_concurrent_batches = (
+                _MAX_DISTANT_OPERATIONS if is_distant else _MAX_CONCURRENT_OPERATIONS
+            )
 
     async def _run_operation(
         self, batch: list[_SegmentCommit | None], *, is_delegated: bool
