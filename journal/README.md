@@ -17,6 +17,7 @@ Each file records one design decision: the problem, every option with its number
 - [An absent node's copies are rebuilt](absent-nodes.md)
 - [An embedded node that starts from an old copy](old-copy-detection.md)
 - [Bit-exact replay on any machine](reproducible-arithmetic.md)
+- [Channels that never lower a device's version](channels.md)
 - [Columnar records, and pending updates](columnar-records.md)
 - [Compact transfers](compact-transfers.md)
 - [Conflicts between the documents of release 0.2.0](documentation-conflicts.md)
@@ -29,7 +30,9 @@ Each file records one design decision: the problem, every option with its number
 - [Format versions](format-versions.md)
 - [Forty million devices on one node](device-table.md)
 - [Input that was silently misread](ambiguous-input.md)
+- [Job control, a minimum of devices, and signed models](job-control.md)
 - [Job deadlines](deadlines.md)
+- [Labels for forty million devices](labels.md)
 - [Latency at Woodmere's peak](peak-latency.md)
 - [Ledger state, receipts and seals](ledger-state.md)
 - [Ledger time and wall time](elapsed-and-wall-time.md)

@@ -21,4 +21,4 @@ A pinned later version gets a new copy of its weights, like a rollback, since th
 
 A pin is a problem only after a day. Raising it at once, like `paused`, would open a ticket for what the operator has just done.
 
-Channels can build on this: a pin is a channel whose promotion is manual.
+[Channels](channels.md) build on this: a pin makes their promotion manual.

@@ -77,6 +77,7 @@ class CheckInService:
         await self._replica.run_read_barrier()
         state, bodies = self._replica.state, list[bytes | None]()
         jobs, has_canary = [], state.metadata.channels.release is not None
+        has_rollback = has_missed_rollback(state.metadata, 0)  # Otherwise no header need be parsed.
         # Nothing awaits in the loop, so equal arguments give equal replies.
         encoded_replies: dict[tuple[frozenset[Feature], float, bool, bool, bool], bytes] = {}
         for request in requests:
@@ -85,7 +86,7 @@ class CheckInService:
                 bodies.append(None)
                 continue
             wait_seconds = self._compute_wait_seconds(request.device_id, features)
-            is_rollback_new = self._is_rollback_new(request.headers)
+            is_rollback_new = has_rollback and self._is_rollback_new(request.headers)
             canary = self._find_canary_offer(request.device_id) if has_canary else None
             key = (
                 features,
