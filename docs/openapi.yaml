@@ -201,6 +201,12 @@ paths:
         - {name: Fedpace-Served-Loss, in: header, required: true, schema: {type: string}, example: "0.25"}
         - {name: Fedpace-Candidate-Loss, in: header, required: true, schema: {type: string}, example: nan}
         - {name: Fedpace-Sample-Count, in: header, required: true, schema: {type: integer, minimum: 1}}
+        - {name: Fedpace-Served-Normal-Scores, in: header, schema: {type: string}, example: "780288-780300:15,784384:1"}
+        - {name: Fedpace-Served-Anomaly-Scores, in: header, schema: {type: string}, example: "786432:3"}
+        - {name: Fedpace-Served-Counters, in: header, schema: {type: string}, example: "missed=1"}
+        - {name: Fedpace-Candidate-Normal-Scores, in: header, schema: {type: string}, example: "780288-780300:15,784384:1"}
+        - {name: Fedpace-Candidate-Anomaly-Scores, in: header, schema: {type: string}, example: "786432:3"}
+        - {name: Fedpace-Candidate-Counters, in: header, schema: {type: string}, example: "missed=1"}
       responses:
         "200":
           description: The device continues with either status.
@@ -298,6 +304,7 @@ components:
         candidate_compact_length: {type: integer, minimum: 2}
         position: {type: string, maxLength: 63}
         configuration: {type: object, maxProperties: 8, additionalProperties: {type: number}}
+        inference_threshold: {type: number}
         signature_r: {type: string, pattern: "^[0-9a-f]{64}$"}
         signature_s: {type: string, pattern: "^[0-9a-f]{64}$"}
     ValidationReceipt:

@@ -12,10 +12,12 @@ from functools import partial
 import numpy as np
 import pytest
 
+from fedpace.detection.scores import ScoreTable
 from fedpace.ledger.data_usage import REQUEST_RECEIVED_BYTES, REQUEST_SENT_BYTES
 from fedpace.model.c_header import format_c_header
 from fedpace.model.encoding import Encoding, compute_digest, decode_vector, encode_vector
 from fedpace.model.schema import ModelSchema, TensorSpec
+from fedpace.protocol import metrics
 from tests.support.installations import run_fedpace
 from tests.support.lossy_proxy import run_proxies
 from tests.support.protocol_vectors import (
@@ -512,6 +514,41 @@ def test_only_signed_inference_weights_are_offered(run_call, monkeypatch, name):
     expected = ("ok", "") if name.startswith("signed") else ("unavailable", "invalid_signature")
     assert (result["result"], result["reason"]) == expected
     assert b"fedpace-features: signature" in result["requests"]
+
+
+def report_scores(run_call, scores):
+    stored = np.array(scores, "<f4").tobytes()
+    result = run_call("metrics", format_response(200, '{"status":"recorded"}'), stored=stored)
+    assert result["result"] == "ok"
+    headers = dict(re.findall(r"(fedpace-\S+): (.*)\r", result["requests"].decode()))
+    assert headers.pop("fedpace-candidate-counters") == "missed=3,a%0D%0Ab=16"
+    return metrics.parse_headers(headers, 16)
+
+
+def test_metrics_equal_the_python_client(run_call):
+    scores = np.array([*np.linspace(-3, 5, 26), 0.0, -0.0, np.nan, np.inf, 1e-45, 5.0])
+    expected = metrics.build_metrics(scores, (), {}, 16), metrics.build_metrics((), -scores, {}, 16)
+    assert report_scores(run_call, scores) == expected
+
+
+@pytest.mark.parametrize("arrange", [list, sorted, lambda scores: sorted(scores)[::-1]])
+def test_histogram_of_many_scores_keeps_their_upper_quantiles(run_call, arrange):
+    scores = np.random.default_rng(3).normal(size=5000)
+    histogram = report_scores(run_call, arrange(scores))[0].normal_scores
+    assert (len(histogram.counts), sum(histogram.counts)) == (32, 5000)
+    for rate in (0.002, 0.01, 0.1):
+        threshold = ScoreTable([histogram]).find_quantile(np.ones(1), rate, 0).score
+        assert np.mean(scores > threshold) == pytest.approx(rate, rel=0.11)
+
+
+def test_threshold_is_parsed_into_its_signed_bin(run_call):
+    assert "threshold" not in run_call("check-in", format_vector("train"))
+    for value in [1.1e-30, -3e-17, 0.25, -1.0, 12345.678, 3e38]:
+        (expected_bin,) = metrics.build_histogram(value).first_bins
+        score = float(f"{metrics.convert_key_to_score((expected_bin + 1 << 12) - 256):.9g}")
+        result = run_call("check-in", format_vector("train", inference_threshold=score))
+        assert float(result["threshold"]) == pytest.approx(score, rel=4e-6, abs=0)
+        assert metrics.build_histogram(float(result["threshold"])).first_bins == (expected_bin,)
 
 
 def test_older_version_is_neither_offered_nor_downloaded(run_call):

@@ -10,7 +10,7 @@ import pytest
 
 from fedpace.client import runner
 from fedpace.client.device import DeviceClient, JobFailedError
-from fedpace.client.job import Job, TrainingResult
+from fedpace.client.job import Job, TrainingResult, ValidationResult
 from fedpace.client.retry import RetryPolicy
 from fedpace.client.runner import DeviceSummary, run_device, run_device_async
 from fedpace.client.transport import ProtocolError
@@ -305,6 +305,34 @@ async def test_runner_keeps_the_interval_between_inference_downloads(nodes, crea
     )
     assert versions == [5]
     assert nodes.get_headers("fedpace-features")[0] == "compact,configuration,deadline"
+
+
+async def test_runner_reports_metrics_and_pairs_each_threshold_with_its_model(nodes, create_client):
+    fields = {"inference_interval_seconds": 3600, "retry_after_seconds": 0, "action": "wait"}
+    newer = {"inference_version": 8, "inference_digest": "0" * 64, "inference_threshold": 9.0}
+    client = create_client(
+        format_check_in(**fields, **VALIDATION_FIELDS),
+        *(DOWNLOAD, format_response(200, CANDIDATE), RECORDED),
+        *[format_check_in(inference_threshold=0.5, **fields)] * 2,
+        format_check_in(**fields, **newer),  # The interval delays this model, and its threshold.
+        format_refusal(403, "forbidden"),
+        schema=SCHEMA,
+    )
+    installed, scores = [], np.zeros(2)
+
+    def validate(tensors):
+        scores[:] = 1 + (tensors["mean"][0] == 3)  # Both calls return the same array.
+        return ValidationResult(0.5, 2, scores, counters={"missed": 1})
+
+    with pytest.raises(RefusedError):
+        await run_device_async(
+            client, keep_weights, validate, install_detector=lambda _, *pair: installed.append(pair)
+        )
+    assert installed == [(5, None), (5, 0.5)]
+    report = next(item.headers for item in nodes.requests if "validations" in item.head)
+    assert report["fedpace-served-normal-scores"] == f"{0xBF800}:2"
+    assert report["fedpace-candidate-normal-scores"] == f"{0xC0000}:2"
+    assert report["fedpace-candidate-counters"] == "missed=1"
 
 
 async def test_runner_replaces_a_withdrawn_model_within_the_interval(create_client):

@@ -111,10 +111,11 @@ def test_node_gives_every_documented_response(start_cluster):
         call_operation(operation_id, 206, {"range": "bytes=0-3"})
         call_operation(operation_id, 304, {"if-none-match": "*"})
     report_parameters = OPERATIONS["reportValidation"][2]["parameters"]
-    report_headers = {header["name"]: "1" for header in report_parameters}
+    report_headers = {header["name"]: header.get("example", "1") for header in report_parameters}
     call_operation("reportValidation", 200, report_headers, b"")
-    for name in report_headers:
-        call_operation("reportValidation", 400, report_headers | {name: None}, b"")
+    for header in report_parameters:
+        changes = {header["name"]: None if "required" in header else "invalid"}
+        call_operation("reportValidation", 400, report_headers | changes, b"")
     for operation_id, (method, _, _) in OPERATIONS.items():
         if method == "GET":
             call_operation(operation_id, 200)

@@ -6,6 +6,7 @@ import signal
 import pytest
 
 from tests.support.browser import assert_fits_window, open_page
+from tests.support.detection import DETECTOR_SETTINGS, validate_until_decided
 from tests.support.installations import run_fedpace
 from tests.support.traffic import FAST_SETTINGS, open_device, upload_and_resolve, upload_constant
 from tests.support.waiting import wait_until
@@ -23,9 +24,9 @@ def open_dashboard(connection, **options):
     )
 
 
-def list_heights(page):
+def list_heights(page, selector="path.training"):
     """Return the curve's vertical coordinates, from 0 at the top to 100, for each of its parts."""
-    lines = page.get_attribute("path.training", "d").split("M")[1:]
+    lines = page.get_attribute(selector, "d").split("M")[1:]
     return [list(map(float, re.findall(r",([\d.]+)", line))) for line in lines]
 
 
@@ -91,6 +92,33 @@ def test_page_shows_a_release_and_labels_as_text(start_cluster):
             assert_fits_window(page, width)
         run_fedpace("rollout", "abort", directory)
         page.wait_for_selector("#rollout p:has-text('version 2 has the weights of version 0')")
+
+
+def test_page_plots_precision_recall_and_false_alarms(start_cluster):
+    cluster = start_cluster(settings=[*FAST_SETTINGS, *DETECTOR_SETTINGS])
+    connection, label = cluster.connection, "region=<img src>&amp;\"'" + "x" * 48
+    run_fedpace("label", "set", cluster.directory, "meter-0", label)
+    for expected in ["accepted", "accepted", "out_of_bounds"]:
+        if expected != "accepted":
+            run_fedpace("config", "set", cluster.directory, "detection.minimum.recall=0.75")
+        upload_and_resolve(connection, "meter-0")
+        assert validate_until_decided(connection) == expected
+    with open_dashboard(connection) as page:
+        assert "Stable version 2: threshold " in page.inner_text("#detection")
+        # Recall is 100% in even versions and 50% in odd ones, and precision 50% and 33%.
+        assert list_heights(page, "#recall path.validation") == [[0, 50, 0]]
+        assert list_heights(page, "#recall path.withheld") == [[50]]
+        assert page.get_attribute("#recall line.mark", "y1") == "25.0"
+        (precisions,) = list_heights(page, "#precision path.validation")
+        assert precisions == pytest.approx([20, 47, 20], abs=3)
+        (rates,) = list_heights(page, "#false_alarm_rate path.validation")
+        target = float(page.get_attribute("#false_alarm_rate line.mark", "y1"))
+        assert rates == pytest.approx([target] * 3, abs=4)
+        assert page.locator("#recall path.validation").bounding_box()["height"] > 50
+        assert page.locator("#stable-labels td.label").all_inner_texts() == ["all devices", label]
+        assert page.locator("img").count() == 0
+        for width in (1280, 920, 390):
+            assert_fits_window(page, width)
 
 
 def test_refresh_keeps_the_position_and_a_frozen_node_shows_the_age(start_cluster):

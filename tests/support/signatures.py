@@ -15,6 +15,7 @@ _COMPACT_FIELDS = {
     "inference_compact_length": 14,
 }
 _COMPACT = msgspec.structs.replace(_PLAIN, **_COMPACT_FIELDS)
+_DETECTOR = msgspec.structs.replace(_PLAIN, inference_threshold=-0.0123456789)
 
 
 def _format_check_in(check_in, signer=_SIGNER, model_name="model", **changes):
@@ -26,6 +27,9 @@ def _format_check_in(check_in, signer=_SIGNER, model_name="model", **changes):
 SIGNED_CHECK_INS = {
     "signed": _format_check_in(_PLAIN),
     "signed_compact": _format_check_in(_COMPACT),
+    "signed_threshold": _format_check_in(_DETECTOR),
+    "other_threshold": _format_check_in(_DETECTOR, inference_threshold=-0.01236),
+    "removed_threshold": _format_check_in(_DETECTOR, inference_threshold=None),
     "unsigned": _format_check_in(_PLAIN, signature_r=None, signature_s=None),
     "malformed": _format_check_in(_PLAIN, signature_r="-1"),
     "other_key": _format_check_in(_PLAIN, ModelSigner(b"1" * 32)),

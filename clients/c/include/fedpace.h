@@ -23,6 +23,9 @@ extern "C" {
 #define FEDPACE_UNKNOWN_INTERVAL UINT32_MAX
 #define FEDPACE_POSITION_BYTES 64
 #define FEDPACE_MAX_CONFIGURATION_COUNT 8
+#define FEDPACE_MAX_COUNTER_COUNT 8
+#define FEDPACE_MAX_RANGE_COUNT 32
+#define FEDPACE_MAX_SCORE_COUNT 1000000
 
 typedef enum {
     FEDPACE_OK,
@@ -173,6 +176,10 @@ typedef struct {
     /* In the order of fedpace_config.job_options: the coordinator's value, or else the default.
      * Integers are exact. */
     float configuration[FEDPACE_MAX_CONFIGURATION_COUNT];
+    /* A score of `inference` above `threshold` is an alarm. Store it with those weights, and use it
+     * with no others. It can change while they stay the same. */
+    bool has_threshold;
+    float threshold;
 } fedpace_offer;
 
 /* Describes a stored payload: the trained minus the base weights. Persist it with the payload. */
@@ -189,12 +196,39 @@ typedef struct {
     uint32_t checksum;
 } fedpace_update;
 
+typedef struct {
+    uint32_t first_bin;
+    uint32_t last_bin;
+    uint32_t count;
+} fedpace_range;
+
+/* Start it as all zeros, and fill it with fedpace_add_score(). The fields are private. */
+typedef struct {
+    fedpace_range ranges[FEDPACE_MAX_RANGE_COUNT + 1];
+    uint32_t range_count;
+    uint32_t score_count;
+} fedpace_histogram;
+
+typedef struct {
+    const char *name; /* 1 to 24 lower-case letters, digits and underscores; a letter first. */
+    uint32_t count;   /* Of rows, so at most fedpace_report.sample_count. */
+} fedpace_counter;
+
+/* One model's results on rows that the device never trains on. Each part may stay empty. */
+typedef struct {
+    fedpace_histogram normal_scores;
+    fedpace_histogram anomaly_scores;
+    fedpace_counter counters[FEDPACE_MAX_COUNTER_COUNT]; /* Up to the first without a name. */
+} fedpace_metrics;
+
 /* Mean losses on the same rows, which the device never trains on. They need not be finite. */
 typedef struct {
     uint64_t trial;
     float served_loss;
     float candidate_loss;
     uint32_t sample_count;
+    const fedpace_metrics *served_metrics; /* Each may be NULL. */
+    const fedpace_metrics *candidate_metrics;
 } fedpace_report;
 
 /* Returns the trained minus the base value at a flat index. It may be asked repeatedly. */
@@ -289,6 +323,9 @@ fedpace_status fedpace_get_receipt(fedpace_client *client, uint64_t base_version
 /* *is_recorded is false if the trial has expired. Either answer is final. */
 fedpace_status fedpace_report_validation(fedpace_client *client, const fedpace_report *report,
                                          bool *is_recorded);
+
+/* A higher score is more anomalous. Returns false, and adds nothing, at FEDPACE_MAX_SCORE_COUNT. */
+bool fedpace_add_score(fedpace_histogram *histogram, float score);
 
 /* Returns the bytes that fedpace_download() stores. */
 uint32_t fedpace_get_download_length(const fedpace_model *model);

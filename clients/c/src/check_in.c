@@ -80,6 +80,8 @@ static void convert_offer(const fedpace_message *message, fedpace_offer *offer) 
     convert_model(message, FEDPACE_INFERENCE, &offer->inference);
     convert_model(message, FEDPACE_CANDIDATE, &offer->candidate);
     offer->should_train = message->should_train;
+    offer->has_threshold = message->has_threshold;
+    offer->threshold = message->threshold;
     offer->retry_after_milliseconds = GET_MILLISECONDS(message, RETRY_AFTER_SECONDS);
     offer->should_validate =
         fedpace_has_fields(message, FIELD_BIT(VALIDATION_TRIAL) | FIELD_BIT(CANDIDATE_VERSION) |
@@ -100,7 +102,8 @@ static void hash_text(const fedpace_platform *platform, const char *text) {
     while (*text++);
 }
 
-/* The signature covers the form that fedpace_download() will store, and its encoding. */
+/* The signature covers the form that fedpace_download() will store, its encoding, and the bin
+ * of its threshold. */
 static bool is_signed(fedpace_client *client, const fedpace_message *message) {
     const fedpace_platform *platform = client->platform;
     fedpace_model model;
@@ -119,6 +122,11 @@ static bool is_signed(fedpace_client *client, const fedpace_message *message) {
     platform->update_hash(platform->context,
                           model.compact_length ? model.compact_digest : model.digest,
                           FEDPACE_DIGEST_BYTES);
+    if (message->has_threshold) {
+        const uint32_t bin = fedpace_compute_bin(message->threshold);
+        for (unsigned index = 0; index < 4; index++) bytes[3 - index] = (uint8_t)(bin >> 8 * index);
+        platform->update_hash(platform->context, bytes, 4);
+    }
     platform->finish_hash(platform->context, bytes);
     /* A verification is slow on a microcontroller, and most check-ins repeat the last model. */
     if (!fedpace_is_same_digest(bytes, client->verified_digest) &&

@@ -38,6 +38,14 @@ void fedpace_finish_headers(fedpace_client *client);
 void fedpace_send_buffer(fedpace_client *client, size_t length);
 void fedpace_disconnect(fedpace_client *client);
 
+/* metrics.c */
+
+/* Returns the score's bin. Bins have the order of the scores. */
+uint32_t fedpace_compute_bin(float score);
+/* Writes the headers of the "served" or the "candidate" model, unless `metrics` is NULL. */
+void fedpace_write_metrics(fedpace_client *client, const char *model_name,
+                           const fedpace_metrics *metrics);
+
 /* response.c: a failed or malformed read sets client->has_failed. */
 
 typedef struct {
@@ -98,6 +106,7 @@ typedef enum {
     FIELD_CONFIGURATION, /* An object, which has no bit either. */
     FIELD_SIGNATURE_R,   /* Nor have these. A missing half is zero, which is never valid. */
     FIELD_SIGNATURE_S,
+    FIELD_INFERENCE_THRESHOLD, /* It has `has_threshold` in place of a bit. */
     FIELD_COUNT
 } fedpace_field;
 
@@ -116,6 +125,8 @@ typedef struct {
     uint32_t milliseconds[FIELD_WEIGHT - FIELD_RETRY_AFTER_SECONDS];
     uint32_t field_mask; /* The fields that are present and valid. */
     float weight;
+    float threshold;
+    bool has_threshold;
     float configuration[FEDPACE_MAX_CONFIGURATION_COUNT];
     uint8_t configuration_mask;
     uint8_t signature[2][FEDPACE_DIGEST_BYTES];

@@ -40,6 +40,7 @@ static const char *const FIELD_NAMES[FIELD_COUNT] = {
     [FIELD_REASON] = "reason",
     [FIELD_POSITION] = "position",
     [FIELD_CONFIGURATION] = "configuration",
+    [FIELD_INFERENCE_THRESHOLD] = "inference_threshold",
     [FIELD_SIGNATURE_R] = "signature_r",
     [FIELD_SIGNATURE_S] = "signature_s",
 };
@@ -79,6 +80,9 @@ static bool parse_field(fedpace_message *message, fedpace_field field, const cha
     switch (field) {
     case FIELD_WEIGHT:
         return fedpace_parse_float(token, &message->weight);
+    case FIELD_INFERENCE_THRESHOLD:
+        message->has_threshold = fedpace_parse_float(token, &message->threshold);
+        return false;
     case FIELD_STATUS:
         message->status = find_name(token, STATUS_NAMES, STATUS_COUNT);
         return message->status < STATUS_COUNT;

@@ -11,6 +11,8 @@ static fedpace_status attempt_report(fedpace_client *client, const fedpace_repor
     fedpace_write_float(client, report->candidate_loss);
     fedpace_write_text(client, "\r\nfedpace-sample-count: ");
     fedpace_write_integer(client, report->sample_count);
+    fedpace_write_metrics(client, "served", report->served_metrics);
+    fedpace_write_metrics(client, "candidate", report->candidate_metrics);
     fedpace_write_text(client, "\r\ncontent-length: 0");
     fedpace_finish_headers(client);
     const fedpace_status status = fedpace_read_json_response(client, &message);

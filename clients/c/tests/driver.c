@@ -124,13 +124,27 @@ static int recode_payload(int source_encoding, int target_encoding) {
     return EXIT_SUCCESS;
 }
 
+/* Reports the float32 values in `storage` as the served model's normal scores, and their negatives
+ * as the candidate's anomaly scores. */
+static fedpace_status report_metrics(fedpace_client *client, const fedpace_storage *storage) {
+    static fedpace_metrics served, candidate = {.counters = {{"missed", 3}, {"a\r\nb", 16}}};
+    const fedpace_report report = {4, 2, 1, 16, &served, &candidate};
+    uint8_t bytes[4];
+    bool is_recorded;
+    for (uint32_t offset = 0; storage->read(storage->context, offset, bytes, 4); offset += 4) {
+        fedpace_add_score(&served.normal_scores, fedpace_decode_float32(bytes));
+        fedpace_add_score(&candidate.anomaly_scores, -fedpace_decode_float32(bytes));
+    }
+    return fedpace_report_validation(client, &report, &is_recorded);
+}
+
 static fedpace_status run_cycle(fedpace_client *client, const fedpace_storage *storage,
                                 fedpace_offer *offer, fedpace_receipt *receipt) {
     uint32_t offsets[2] = {0};
     bool is_recorded = true;
     fedpace_status status = fedpace_check_in(client, offer);
     if (!status && offer->should_validate) {
-        const fedpace_report report = {offer->validation_trial, INFINITY, NAN, 16};
+        const fedpace_report report = {offer->validation_trial, INFINITY, NAN, 16, NULL, NULL};
         status = fedpace_download(client, &offer->candidate, storage, &offsets[0]);
         if (!status) status = fedpace_report_validation(client, &report, &is_recorded);
     }
@@ -254,6 +268,7 @@ int main(int argument_count, char **arguments) {
         status = is_cycle                    ? run_cycle(&client, &storage, &offer, &receipt)
                  : is_configured             ? report_failure(&client, &offer)
                  : !strcmp(call, "check-in") ? fedpace_check_in(&client, &offer)
+                 : !strcmp(call, "metrics")  ? report_metrics(&client, &storage)
                  : !strcmp(call, "outage")   ? repeat_upload(&client, &update, &storage, &receipt)
                  : !strcmp(call, "restarted") ? repeat_check_in(&client, &offer)
                  : !strcmp(call, "corrupt")   ? repeat_download(&client, &update.base, &storage)
@@ -269,6 +284,7 @@ int main(int argument_count, char **arguments) {
     printf(",\"inference_interval\":%" PRIu32, offer.inference_interval_milliseconds);
     printf(",\"configuration\":\"%.9g %.9g %.9g\"", (double)offer.configuration[0],
            (double)offer.configuration[1], (double)offer.configuration[2]);
+    if (offer.has_threshold) printf(",\"threshold\":\"%.9g\"", (double)offer.threshold);
     const bool is_offer = !strcmp(arguments[1], "check-in");
     const char *reason = status == FEDPACE_OK ? receipt.reason : client.refusal.reason;
     print_hexadecimal("reason", reason, strlen(reason));

@@ -9,6 +9,7 @@ import typer
 from fedpace.cli.options import InstallationArgument, JsonOption
 from fedpace.cli.output import print_json, print_table
 from fedpace.monitoring import tables
+from fedpace.monitoring.detection_tables import describe_detection
 from fedpace.monitoring.rollout_tables import describe_rollout
 
 if TYPE_CHECKING:
@@ -248,6 +249,7 @@ def _print_status(status: "ClusterStatus") -> None:
             else {}
         ),
         **describe_rollout(status),
+        **describe_detection(status.detection),
         **(_describe_quality(status.quality) if status.quality else {}),
         "buffer": f"{status.pending_count:,} pending, size {status.buffer_size:,}",
         "staleness": f"{staleness}; bound {status.max_staleness}",

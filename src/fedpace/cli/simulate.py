@@ -190,6 +190,8 @@ def _format_sample(sample: "Sample") -> str:
 
 
 def _format_result(result: "SimulationResult") -> str:
+    from fedpace.monitoring.detection_tables import describe_detection
+
     sample = result.samples[-1]
     lines = ["", f"{'cohort':20}{'uploads':>11}{'rejected':>11}{'staleness':>11}{'weight':>9}"]
     for name, share in sample.compute_weight_shares().items():
@@ -204,6 +206,13 @@ def _format_result(result: "SimulationResult") -> str:
     for index, loss in enumerate(quality.class_losses):
         recall = f"{quality.class_recalls[index]:.1%}" if quality.class_recalls else "-"
         lines.append(f"{result.classes[index].name:20}{loss:11.4g}{recall:>11}")
+    if result.detection is not None:
+        lines += ["", *map(": ".join, describe_detection(result.detection).items())]
+        lines += [
+            f"no threshold: {item.shortfall}"
+            for item in result.detection.models[-1:]
+            if item.shortfall
+        ]
     if result.channel_events:
         lines += [
             "",

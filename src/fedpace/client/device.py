@@ -32,7 +32,7 @@ from fedpace.model.encoding import (
     get_payload_length,
 )
 from fedpace.model.schema import ModelSchema, Vector
-from fedpace.protocol import messages, validation
+from fedpace.protocol import messages, metrics, validation
 from fedpace.protocol.messages import CheckIn, EncodingName, FailureCode, Feature, Receipt
 from fedpace.protocol.reasons import Reason, RefusedError
 
@@ -288,11 +288,19 @@ class AsyncDeviceClient:
             )
 
     async def report_validation(
-        self, check_in: CheckIn, served_loss: float, candidate_loss: float, *, sample_count: int
+        self,
+        check_in: CheckIn,
+        served_loss: float,
+        candidate_loss: float,
+        *,
+        sample_count: int,
+        served_metrics: metrics.ModelMetrics = metrics.NO_METRICS,
+        candidate_metrics: metrics.ModelMetrics = metrics.NO_METRICS,
     ) -> bool:
         """Report the losses of the served and the candidate weights on the same held-out rows.
 
-        Return whether the report is durable. False: the trial has expired.
+        Return whether the report is durable. False: the trial has expired. The metrics come from
+        `ValidationResult.build_metrics`.
         """
         if check_in.validation_trial is None:
             raise InputError("check_in requests no validation: validation_trial is None")
@@ -301,6 +309,7 @@ class AsyncDeviceClient:
             validation.SERVED_LOSS_HEADER: repr(float(served_loss)),
             validation.CANDIDATE_LOSS_HEADER: repr(float(candidate_loss)),
             messages.SAMPLE_COUNT_HEADER: str(sample_count),
+            **metrics.format_headers([served_metrics, candidate_metrics]),
         }
 
         async def attempt_report(url: str) -> bool:

@@ -1,4 +1,4 @@
-"""What a device's training function receives and returns."""
+"""What a device's training and validation functions receive and return."""
 
 import math
 import time
@@ -13,6 +13,7 @@ from numpy.typing import ArrayLike, NDArray
 from fedpace.errors import InputError
 from fedpace.model.encoding import HALF_DTYPES, round_to_half
 from fedpace.model.schema import ModelSchema, Vector, join_tensors
+from fedpace.protocol.metrics import ModelMetrics, build_metrics
 
 
 @dataclass
@@ -154,6 +155,25 @@ class TrainingResult:
         # The coordinator ignores these values, but a step counter would dominate the update's norm.
         delta[schema.get_mask("constant")] = 0
         return delta
+
+
+@dataclass(frozen=True)
+class ValidationResult:
+    """A model's mean `loss` on `sample_count` rows that the device never trains on.
+
+    A higher score is more anomalous, and the scores may be of further such rows. Each of up to 8
+    `counters` counts some of the `sample_count` rows.
+    """
+
+    loss: float
+    sample_count: int
+    normal_scores: ArrayLike = ()
+    anomaly_scores: ArrayLike = ()
+    counters: Mapping[str, int] = field(default_factory=dict)
+
+    def build_metrics(self) -> ModelMetrics:
+        scores = self.normal_scores, self.anomaly_scores
+        return build_metrics(*scores, self.counters, self.sample_count)
 
 
 def _is_pytorch_bfloat16(tensor: object) -> bool:

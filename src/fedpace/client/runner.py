@@ -17,19 +17,20 @@ from fedpace.client.device import (
     Model,
     parse_features,
 )
-from fedpace.client.job import Job, TrainingResult
+from fedpace.client.job import Job, TrainingResult, ValidationResult
 from fedpace.client.payloads import WeightsOffer, select_offer
 from fedpace.errors import FedpaceError, InputError, UnavailableError
 from fedpace.model.schema import Vector
 from fedpace.protocol.messages import CheckIn, FailureCode, Feature
+from fedpace.protocol.metrics import ModelMetrics
 from fedpace.protocol.reasons import Reason, RefusedError
 
 Tensors = dict[str, Vector]
 # Returns None if the device has no data for this job.
 TrainFunction = Callable[[Job], TrainingResult | None]
-# Returns the mean loss and the number of rows. Consecutive calls must use the same rows, and the
-# device must never train on them.
-ValidateFunction = Callable[[Tensors], tuple[float, int]]
+# Returns at least the mean loss and the number of rows. Consecutive calls must use the same rows,
+# and the device must never train on them.
+ValidateFunction = Callable[[Tensors], ValidationResult | tuple[float, int]]
 
 # The fleet has moved on, or local training diverged on this version. The next job may succeed.
 _OBSOLETE_REASONS = frozenset(
@@ -53,6 +54,9 @@ _logger = logging.getLogger(__name__)
 class RunOptions(TypedDict, total=False):
     # Receives the tensors and the version of each served model that the device should predict with.
     install: Callable[[Tensors, int], object]
+    # Replaces `install`, and also receives that version's threshold, or None while it has none. A
+    # change of the threshold alone calls it too.
+    install_detector: Callable[[Tensors, int, float | None], object]
     # Default: "compact", "configuration" and "deadline".
     # "validation" is announced exactly if `validate` is given.
     features: Iterable[Feature | str]
@@ -107,6 +111,8 @@ class _Runner:
     ) -> None:
         if unknown_names := options.keys() - RunOptions.__annotations__.keys():
             raise TypeError(f"unexpected keyword arguments: {sorted(unknown_names)}")
+        if "install" in options and "install_detector" in options:
+            raise TypeError("pass either install or install_detector, got both")
         self._client, self._train, self._validate = client, train, validate
         self._options, self._call_function = options, call_function
         features = parse_features(options.get("features", set(Feature) - {Feature.SIGNATURE}))
@@ -117,6 +123,7 @@ class _Runner:
         self._pause_seconds = _INITIAL_PAUSE_SECONDS
         self._installed_digest, self._install_seconds = "", -math.inf
         self._installed_version, self._usual_call_count = 0, 1
+        self._installed_threshold: float | None = None
         # The served model and the last candidate, which becomes the served one if it is accepted.
         self._held_models: list[tuple[WeightsOffer, Model]] = []
 
@@ -177,6 +184,13 @@ class _Runner:
             await self._run_validation(check_in, self._validate)
         if (install := self._options.get("install")) is not None:
             await self._install_served_model(check_in, install)
+        if (install_detector := self._options.get("install_detector")) is not None:
+            threshold = check_in.inference_threshold
+            await self._install_served_model(
+                check_in,
+                lambda tensors, version: install_detector(tensors, version, threshold),
+                threshold,
+            )
         if check_in.action == "wait":
             return check_in.retry_after_seconds
         if not await self._run_job(check_in):
@@ -197,14 +211,22 @@ class _Runner:
         except FedpaceError as error:
             await self._abandon_validation(error)
             return
-        (served_loss, sample_count), (candidate_loss, _) = await self._call_function(
-            lambda: (validate(served), validate(candidate))
+        results = await self._call_function(
+            lambda: [_score_model(validate, tensors) for tensors in (served, candidate)]
+        )
+        (served_loss, sample_count, served_metrics), (candidate_loss, _, candidate_metrics) = (
+            results
         )
         if not sample_count:
             return
         try:
             self._summary.validation_count += await self._client.report_validation(
-                check_in, served_loss, candidate_loss, sample_count=sample_count
+                check_in,
+                served_loss,
+                candidate_loss,
+                sample_count=sample_count,
+                served_metrics=served_metrics,
+                candidate_metrics=candidate_metrics,
             )
         except FedpaceError as error:
             await self._abandon_validation(error)
@@ -226,14 +248,19 @@ class _Runner:
         return model
 
     async def _install_served_model(
-        self, check_in: CheckIn, install: Callable[[Tensors, int], object]
+        self,
+        check_in: CheckIn,
+        install: Callable[[Tensors, int], object],
+        threshold: float | None = None,
     ) -> None:
-        if check_in.inference_digest == self._installed_digest:
+        is_installed = check_in.inference_digest == self._installed_digest
+        if is_installed and threshold == self._installed_threshold:
             self._installed_version = check_in.inference_version
             return
         is_withdrawn = self._installed_version < (check_in.minimum_inference_version or 0)
         due_seconds = self._install_seconds + (check_in.inference_interval_seconds or 0.0)
-        if is_withdrawn or time.monotonic() >= due_seconds or self._find_served_model(check_in):
+        is_due = is_installed or is_withdrawn or time.monotonic() >= due_seconds
+        if is_due or self._find_served_model(check_in):
             model = await self._get_served_model(check_in)
             tensors = await self._copy_tensors(model)
             try:
@@ -241,7 +268,7 @@ class _Runner:
             except JobFailedError as error:  # The device still trains, and tries the next model.
                 self._report_failure(error)
             self._installed_digest, self._install_seconds = model.digest, time.monotonic()
-            self._installed_version = model.version
+            self._installed_version, self._installed_threshold = model.version, threshold
 
     async def _run_job(self, check_in: CheckIn) -> bool:
         """Return whether an update was acknowledged."""
@@ -292,6 +319,14 @@ class _Runner:
             should_resume = True
         self._summary.update_count += 1
         return True
+
+
+def _score_model(validate: ValidateFunction, tensors: Tensors) -> tuple[float, int, ModelMetrics]:
+    """The scores are counted at once, because the next call may overwrite their array."""
+    if not isinstance(result := validate(tensors), ValidationResult):
+        loss, sample_count = result
+        result = ValidationResult(loss, sample_count)
+    return result.loss, result.sample_count, result.build_metrics()
 
 
 def _get_retry_after(error: FedpaceError) -> float:

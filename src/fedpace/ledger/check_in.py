@@ -7,6 +7,7 @@ from collections.abc import Set
 from functools import partial
 from typing import Any, NamedTuple
 
+from fedpace.detection.results import find_served_threshold
 from fedpace.ledger import data_usage
 from fedpace.ledger.devices import Device
 from fedpace.ledger.records import StoredWeights
@@ -210,6 +211,8 @@ def build_check_in(
         if (rollback := _find_last_rollback(metadata)) is not None:
             fields["minimum_inference_version"] = rollback.version
         fields |= _describe_compact_form(metadata, inference, features, "inference_")
+    if (threshold := find_served_threshold(metadata, inference)) is not None:
+        fields["inference_threshold"] = threshold.score
     if trial is not None:
         candidate = trial.candidate
         fields |= {"validation_trial": trial.number, "candidate_version": candidate.version}

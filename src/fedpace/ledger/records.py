@@ -17,6 +17,7 @@ from fedpace.errors import CorruptionError, InputError
 from fedpace.ledger.settings import Settings
 from fedpace.policy.admission import CheckInCount
 from fedpace.policy.interface import Pace
+from fedpace.protocol.metrics import MetricsPair
 from fedpace.protocol.rollout_status import ChannelAction
 from fedpace.released.formats import RELEASED_FORMATS
 from fedpace.released.formats.conversion import NotRepresentableError
@@ -214,6 +215,9 @@ class DecisionReason(enum.StrEnum):
     GROUP_WORSE = "group_worse"  # For one speed class or cohort.
     NOT_BETTER = "not_better"
     TOO_FEW_REPORTS = "too_few_reports"
+    # From format 4 on: the loss is better, but `fedpace.detection` withholds the candidate.
+    OUT_OF_BOUNDS = "out_of_bounds"
+    NO_THRESHOLD = "no_threshold"
     CANCELLED = "cancelled"  # By a rollback, an import or the end of gating.
 
 
@@ -230,7 +234,7 @@ class Decision(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     candidate_version: int
     served_version: int
     reason: DecisionReason
-    group: str | None  # With GROUP_WORSE.
+    group: str | None  # With GROUP_WORSE. With OUT_OF_BOUNDS, the metric.
     report_count: int
     served_loss: float
     candidate_loss: float
@@ -560,7 +564,7 @@ class JobRecord(_Record, frozen=True, tag="job"):
     can_validate: bool
 
 
-class ValidationReportRecord(_Record, frozen=True, tag="validation_report"):
+class ValidationReportRecord(_Record, frozen=True, tag="validation_report", omit_defaults=True):
     """The losses of a trial's two versions on one device's validation rows."""
 
     time_seconds: float
@@ -569,6 +573,7 @@ class ValidationReportRecord(_Record, frozen=True, tag="validation_report"):
     served_loss: float
     candidate_loss: float
     sample_count: int
+    metrics: MetricsPair | None = None  # From format 4 on.
 
 
 class RefusalRecord(WriterRecord, frozen=True, tag="refusal"):

@@ -32,6 +32,7 @@ class Rules:
     has_run_ids = True
     keeps_policy_state_at_rollback = True
     logs_hook_losses = True
+    logs_validation_metrics = True
 
     def get_max_update_norm(self, metadata: Metadata) -> float:
         """A node that lags the ledger may have checked an update against an earlier setting."""

@@ -6,6 +6,7 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from fedpace.detection.settings import DetectionSettings
 from fedpace.ledger.scheduling_settings import SchedulingSettings
 from fedpace.policy.interface import Pace, PolicySpec
 from fedpace.policy.registry import LATEST_FORMAT_VERSION, resolve_options
@@ -100,8 +101,14 @@ class Settings(_Section, frozen=True):
     repair: RepairSettings = RepairSettings()
     rollout: RolloutSettings = RolloutSettings()
     jobs: JobSettings = JobSettings()
+    detection: DetectionSettings = DetectionSettings()
 
     def __post_init__(self) -> None:
+        if self.detection.is_enabled and self.validation.mode != "required":
+            raise ValueError(
+                "thresholds and bounds under `detection` come from validation reports, so they "
+                f"need validation.mode=required, got {self.validation.mode!r}"
+            )
         if self.minimum_interval_seconds > self.maximum_interval_seconds:
             raise ValueError(
                 f"minimum_interval_seconds={self.minimum_interval_seconds} exceeds "

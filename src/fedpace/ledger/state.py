@@ -14,6 +14,7 @@ import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
+from fedpace.detection.state import Detection
 from fedpace.ledger.clock import ClockHistory
 from fedpace.ledger.devices import DEVICE_DTYPE, Device, DeviceTable, compute_device_key
 from fedpace.ledger.key_index import IntegerColumn
@@ -120,6 +121,7 @@ class Metadata(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     roster_epoch: int = 0  # From format 4 on: of the last VoterRecord.
     runs: RunHistory = msgspec.field(default_factory=RunHistory)  # From format 4 on.
     serving: ServingGate = msgspec.field(default_factory=ServingGate)  # From format 4 on.
+    detection: Detection = msgspec.field(default_factory=Detection)  # From format 4 on.
 
     @property
     def gate(self) -> ServingGate | Gate:

@@ -15,7 +15,7 @@ from fedpace.ledger.records import Member
 from fedpace.ledger.state import LedgerState
 from fedpace.ledger.timeline.periods import merge_periods
 from fedpace.ledger.timeline.state import Period
-from fedpace.monitoring import tables
+from fedpace.monitoring import detection_tables, tables
 from fedpace.monitoring.chart import build_chart
 from fedpace.monitoring.history import get_timeline
 from fedpace.monitoring.rollout_tables import build_label_rows, describe_rollout
@@ -74,6 +74,7 @@ def render_dashboard(
         events=timeline.events[::-1],
         rollout_lines=describe_rollout(status),
         label_rows=build_label_rows(status.rollout),
+        detection_tables=detection_tables,
         total=total,
         staleness_counts=_label_staleness(total.staleness_counts if total else {}),
         speed_rows=_build_speed_rows(total) if total else [],

@@ -23,10 +23,13 @@ _CAUSES = {
     HoldCause.AWAITING_REPORTS: "the trial needs more reports",
     HoldCause.SLOW_DEVICES: "the trial waits for slow devices",
     HoldCause.RARE_COHORT: "the trial waits for a rare cohort",
+    HoldCause.AWAITING_METRICS: "the trial needs more reports for a threshold or a bound",
     HoldCause.WORSE: "the last candidate was worse",
     HoldCause.GROUP_WORSE: "the last candidate was worse for a group",
     HoldCause.NOT_BETTER: "the last candidate was not measurably better",
     HoldCause.TOO_FEW_REPORTS: "the last trial got too few reports",
+    HoldCause.OUT_OF_BOUNDS: "a metric of the last candidate was missing or out of its bounds",
+    HoldCause.NO_THRESHOLD: "the reports gave the last candidate no threshold",
 }
 
 

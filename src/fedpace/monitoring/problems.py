@@ -6,6 +6,7 @@ from fedpace.ledger.clock import CLOCK_CONFIRMATION_SECONDS
 from fedpace.ledger.data_usage import get_month
 from fedpace.ledger.records import FORMAT_VERSION
 from fedpace.ledger.state import LedgerState
+from fedpace.monitoring.detection import find_detection_problems
 from fedpace.monitoring.policy_hold import find_policy_hold_problems
 from fedpace.monitoring.rollout import find_rollout_problems
 from fedpace.monitoring.tables import describe_pin
@@ -56,6 +57,7 @@ def find_ledger_problems(state: LedgerState, now_seconds: float) -> Iterator[Pro
         )
     yield from find_policy_hold_problems(state)
     yield from find_rollout_problems(state, now_seconds)
+    yield from find_detection_problems(state.metadata)
     if _is_inference_held_back(state):
         evaluation = state.evaluations[-1]
         cause = f"scored {evaluation.scores}" if evaluation.scores else "could not be evaluated"

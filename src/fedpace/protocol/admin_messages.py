@@ -4,6 +4,7 @@ from typing import Literal
 
 import msgspec
 
+from fedpace.protocol.detection_status import DetectionStatus
 from fedpace.protocol.messages import Receipt
 from fedpace.protocol.quality_status import DecisionReport, LossEstimate, QualityStatus
 from fedpace.protocol.reasons import Reason
@@ -93,6 +94,7 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     quality: QualityStatus | None = None  # Likewise.
     pin: PinStatus | None = None
     rollout: RolloutStatus | None = None  # None: the node runs a release before 0.4.0.
+    detection: DetectionStatus | None = None  # None: not in use.
     redundancy: RedundancyStatus | None = None  # None: the node runs a release before 0.4.0.
 
 

@@ -129,6 +129,8 @@ class CheckIn(msgspec.Struct, frozen=True, omit_defaults=True):
     position: str | None = None  # See POSITION_HEADER.
     # Feature.CONFIGURATION, with "train": numbers for the training function, by name.
     configuration: dict[str, int | float] | None = None
+    # A score of `inference_version`, and of no other version, is an alarm if it exceeds this.
+    inference_threshold: float | None = None
     # Feature.SIGNATURE: see `fedpace.protocol.signatures`. Each half has the form of a digest.
     signature_r: str | None = None
     signature_s: str | None = None

@@ -27,6 +27,7 @@ class Format3Rules(Rules):
 
     has_run_ids = False
     logs_hook_losses = False
+    logs_validation_metrics = False
 
     def select_sketched_numbers(
         self, state: LedgerState, numbers: UpdateNumbers, rows: Rows

@@ -7,6 +7,7 @@ write. It changes what a step reads, so it must be a record that voids a running
 import math
 from typing import Literal, NamedTuple
 
+from fedpace.detection.results import lacks_threshold
 from fedpace.ledger.records import ChannelRecord
 from fedpace.ledger.state import Metadata
 from fedpace.rollout import stage_trials
@@ -80,6 +81,8 @@ def build_due_record(
 def _can_start_release(metadata: Metadata, now_seconds: float) -> bool:
     """The next version resembles an aborted one, and each abort changes every device's version."""
     accepted, abort = metadata.channels.accepted, metadata.channels.last_abort
-    return (accepted is not None and accepted.weights.digest != metadata.inference.digest) and (
+    if accepted is None or lacks_threshold(metadata, accepted.weights):
+        return False
+    return accepted.weights.digest != metadata.inference.digest and (
         abort is None or now_seconds >= abort.time_seconds + metadata.settings.rollout.stage_seconds
     )

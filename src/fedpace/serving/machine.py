@@ -202,6 +202,8 @@ def apply_report(state: LedgerState, record: ValidationReportRecord) -> bool:
     groups.record_report(gate, invitation, metadata.settings.validation, now_seconds)
     if gate.trial is not None and gate.trial.number == record.trial:
         gate.trial.report_count += 1
+        if record.metrics is not None:
+            gate.trial.metrics[record.device_id] = record.sample_count, record.metrics
     trials.review_trial_if_due(state, Evidence.VALIDATION)
     return True
 

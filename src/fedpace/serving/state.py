@@ -9,6 +9,7 @@ from typing import NamedTuple
 import msgspec
 
 from fedpace.ledger.records import Decision, Evidence, Probe, StoredWeights
+from fedpace.protocol.metrics import MetricsPair
 
 # A probe's training weights lie at these positions from the served weights to the candidate.
 PROBE_POSITIONS = (0.0, 0.5, 1.0)
@@ -75,7 +76,7 @@ class GateBase(StoredState):
 
 
 class HoldCause(enum.StrEnum):
-    """Why the newest inference weights are not served. The last four are a trial's result."""
+    """Why the newest inference weights are not served. The last six are a trial's result."""
 
     NO_CANDIDATE = "no_candidate"
     ABSENT_DEVICES = "absent_devices"
@@ -84,10 +85,13 @@ class HoldCause(enum.StrEnum):
     AWAITING_REPORTS = "awaiting_reports"
     SLOW_DEVICES = "slow_devices"
     RARE_COHORT = "rare_cohort"
+    AWAITING_METRICS = "awaiting_metrics"
     WORSE = "worse"
     GROUP_WORSE = "group_worse"
     NOT_BETTER = "not_better"
     TOO_FEW_REPORTS = "too_few_reports"
+    OUT_OF_BOUNDS = "out_of_bounds"
+    NO_THRESHOLD = "no_threshold"
 
 
 class Observation(StoredState, array_like=True):
@@ -159,6 +163,10 @@ class Comparison(StoredState):
     # The evidence is evaluated again at this count or time, whichever comes first.
     review_report_count: int = 0
     review_time_seconds: float = 0.0
+    # By device_id, for `fedpace.detection`: a report's sample count and metrics.
+    metrics: dict[str, tuple[int, MetricsPair]] = {}
+    # While it awaits them: the report count and the time before which no review could decide.
+    metrics_review: tuple[int, float] | None = None
 
 
 class GroupHistory(StoredState):

@@ -7,6 +7,7 @@ changes. A trial of probes starts and ends only in records that invalidate a run
 import math
 from functools import partial
 
+from fedpace.detection.review import defer_review, review_metrics
 from fedpace.ledger.records import Decision, DecisionReason, Evidence
 from fedpace.ledger.settings import ValidationSettings
 from fedpace.ledger.state import LedgerState, Metadata
@@ -37,6 +38,7 @@ _PROBE_TIMEOUT_RATIO = 6
 # With such a gain, `Coverage.MOST` suffices. The loss of the devices that it omits would have to
 # rise by about twice the fleet's mean to cancel it.
 _LARGE_GAIN_RATIO = 0.5
+_REASONS_WITH_GROUP = (DecisionReason.GROUP_WORSE, DecisionReason.OUT_OF_BOUNDS)
 _STRONG_SCORE, _OVERWHELMING_SCORE = -4.0, -6.0  # In standard errors.
 
 
@@ -73,6 +75,8 @@ def review_trial_if_due(state: LedgerState, evidence: Evidence) -> None:
         trial.report_count < trial.review_report_count and now_seconds < trial.review_time_seconds
     ):
         return
+    if defer_review(trial, now_seconds):
+        return
     for invitation in trial.invitations.values():
         if invitation.observation is None and not invitation.is_lost:
             invitation.is_lost = _is_lost(state, evidence, invitation)
@@ -86,6 +90,8 @@ def review_trial_if_due(state: LedgerState, evidence: Evidence) -> None:
         now_seconds,
         has_statistics=any(item.role in ("statistic", "variance") for item in state.schema.tensors),
     )
+    if evidence == Evidence.VALIDATION:
+        review_metrics(state, trial, fleet, review)
     if review.reason is None:
         trial.request_limit, trial.wait_cause = review.request_limit, review.wait_cause
         trial.awaited_gap_seconds = review.awaited_gap_seconds
@@ -195,7 +201,7 @@ def _end_trial(
         candidate_version=trial.candidate.version,
         served_version=trial.served_version,
         reason=reason,
-        group=review.group if reason == DecisionReason.GROUP_WORSE else None,
+        group=review.group if reason in _REASONS_WITH_GROUP else None,
         report_count=overall.report_count if overall else 0,
         served_loss=overall.served_loss if overall else 0.0,
         candidate_loss=overall.candidate_loss if overall else 0.0,

@@ -4,7 +4,8 @@ import time
 
 import msgspec
 
-from fedpace.errors import UnavailableError
+from fedpace.detection.results import lacks_threshold
+from fedpace.errors import InputError, UnavailableError
 from fedpace.ledger.machine import is_restorable
 from fedpace.ledger.records import RollbackRecord, StoredWeights, VersionEntry
 from fedpace.protocol.admin_messages import (
@@ -87,6 +88,11 @@ class OperationsApi:
             entry = await self._services.versions.get_entry(record.version)
             record = msgspec.structs.replace(
                 record, weights=await self._copy_weights(entry, deadline)
+            )
+        if record.stage and record.weights and lacks_threshold(metadata, record.weights):
+            raise InputError(
+                f"version={record.version} has no threshold, and a canary cannot get one; "
+                "release a version that `fedpace detection` lists with a threshold"
             )
         is_valid = await self._services.audit_log.commit_change(actor, record)
         return build_json_response({"is_valid": is_valid})

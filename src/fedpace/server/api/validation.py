@@ -7,13 +7,14 @@ from contextlib import suppress
 import msgspec
 
 from fedpace.errors import FedpaceError
+from fedpace.ledger.machine import get_rules
 from fedpace.ledger.records import (
     JobRecord,
     StageRequestRecord,
     ValidationReportRecord,
     ValidationRequestRecord,
 )
-from fedpace.protocol import messages, validation
+from fedpace.protocol import messages, metrics, validation
 from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.released.gate.state import Trial
 from fedpace.rollout import membership, stage_trials
@@ -34,6 +35,7 @@ class ValidationReport(msgspec.Struct, frozen=True):
     served_loss: float
     candidate_loss: float
     sample_count: int
+    metrics: metrics.MetricsPair | None
 
 
 def parse_cohort(headers: Mapping[str, str]) -> str:
@@ -54,6 +56,7 @@ def parse_report(trial_text: str, device_id: str, headers: Mapping[str, str]) ->
         _parse_loss(validation.SERVED_LOSS_HEADER, headers),
         _parse_loss(validation.CANDIDATE_LOSS_HEADER, headers),
         sample_count,
+        metrics.parse_headers(headers, sample_count),
     )
 
 
@@ -139,6 +142,8 @@ class ValidationService:
             await replica.run_read_barrier()  # Another node may have asked the device.
         if self._has_report(report) is False:
             fields = msgspec.structs.asdict(report)
+            if not get_rules(replica.state.metadata).logs_validation_metrics:
+                del fields["metrics"]
             if await replica.commit_record(
                 ValidationReportRecord(time_seconds=replica.clock.get_time(), **fields)
             ):

@@ -11,6 +11,7 @@ from fedpace.errors import UnavailableError
 from fedpace.ledger.records import RefusalRecord
 from fedpace.ledger.timeline.machine import count_unlogged_refusals
 from fedpace.log.etcd.supervisor import EtcdSupervisor
+from fedpace.monitoring.detection import summarize_detection
 from fedpace.monitoring.history import get_timeline
 from fedpace.monitoring.problems import (
     find_clock_problems,
@@ -183,6 +184,9 @@ class StatusCollector:
             scheduling=summarize_scheduling(self._services),
             quality=convert_to_wall_times(state.metadata.clock, quality),
             pin=get_pin_status(state),
+            detection=convert_to_wall_times(
+                state.metadata.clock, summarize_detection(state.metadata)
+            ),
             rollout=convert_to_wall_times(
                 state.metadata.clock, summarize_rollout(state, self._replica.clock.get_time())
             ),

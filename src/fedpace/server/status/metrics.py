@@ -12,6 +12,7 @@ from fedpace.ledger.records import DecisionReason
 from fedpace.ledger.timeline.state import Timeline
 from fedpace.ledger.timeline.updates import MAX_SUSPECT_COUNT
 from fedpace.ledger.updates import Outcome
+from fedpace.monitoring.detection import summarize_detection
 from fedpace.monitoring.history import get_timeline
 from fedpace.monitoring.rollout import summarize_rollout
 from fedpace.protocol.admin_messages import NodeStatus, Problem, StalenessSummary
@@ -20,6 +21,7 @@ from fedpace.protocol.reasons import Reason
 from fedpace.runtime.cores import read_cpu_wait_seconds
 from fedpace.server.redundancy.status import build_redundancy_metrics
 from fedpace.server.services import Services
+from fedpace.server.status.detection import build_detection_metrics
 from fedpace.server.status.rollout import build_rollout_metrics
 from fedpace.server.status.scheduling import build_scheduling_metrics, summarize_scheduling
 
@@ -46,6 +48,7 @@ def render_metrics(
         *_build_labelled_metrics(services, problems, staleness),
         *_build_quality_metrics(get_timeline(services.replica.state), quality),
         *build_redundancy_metrics(services.replica.state.metadata, node.storage.copy_counts),
+        *build_detection_metrics(summarize_detection(services.replica.state.metadata)),
         *build_rollout_metrics(
             summarize_rollout(services.replica.state, services.replica.clock.get_time())
         ),

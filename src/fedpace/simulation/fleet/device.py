@@ -26,6 +26,7 @@ from fedpace.simulation.tasks.interface import (
     ValidationTask,
     get_validation_sample_count,
     supports_validation,
+    validate_models,
 )
 
 # Bounds a process's sockets and the weights in its memory during a burst.
@@ -143,13 +144,19 @@ class SimulatedDevice:
             )
             for weights in (served.weights, candidate.weights)
         ]
-        served_loss, candidate_loss = cast(ValidationTask, host.task).validate(jobs)
+        task = cast(ValidationTask, host.task)
+        losses, metrics, sample_count = validate_models(task, jobs, plan.sample_count)
 
         async def send_report() -> None:
             with self._count_refusal():
                 async with self._acquire_slot(clock, report_seconds):
                     is_recorded = await self._client.report_validation(
-                        check_in, served_loss, candidate_loss, sample_count=plan.sample_count
+                        check_in,
+                        losses[0],
+                        losses[1],
+                        sample_count=sample_count,
+                        served_metrics=metrics[0],
+                        candidate_metrics=metrics[1],
                     )
                 host.activity.validation_count += is_recorded
 

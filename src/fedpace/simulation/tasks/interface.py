@@ -9,7 +9,9 @@ from typing import NamedTuple, Protocol, cast
 
 import msgspec
 
+from fedpace.client.job import ValidationResult
 from fedpace.model.schema import ModelSchema, Vector
+from fedpace.protocol.metrics import NO_METRICS, ModelMetrics
 
 MAJORITY, MINORITY = "majority", "minority"
 
@@ -93,11 +95,30 @@ class ValidationTask(Task, Protocol):
     `TrainingJob.work_fraction`, so that a slow device can report sooner.
     """
 
-    def validate(self, jobs: Sequence[TrainingJob]) -> Sequence[float]:
+    def validate(self, jobs: Sequence[TrainingJob]) -> Sequence[float | ValidationResult]:
         """Return the loss of each job's weights on rows that its device never trains on.
 
         Jobs that differ only in their weights must select the same rows.
         """
+
+
+def validate_models(
+    task: ValidationTask, jobs: Sequence[TrainingJob], sample_count: int
+) -> tuple[list[float], list[ModelMetrics], int]:
+    """Return each job's loss and metrics, and the report's sample count.
+
+    A ValidationResult has its own count, which replaces the planned `sample_count`.
+    """
+    losses, metrics = [], []
+    for result in task.validate(jobs):
+        if isinstance(result, ValidationResult):
+            losses.append(float(result.loss))
+            metrics.append(result.build_metrics())
+            sample_count = result.sample_count
+        else:
+            losses.append(float(result))
+            metrics.append(NO_METRICS)
+    return losses, metrics, sample_count
 
 
 def supports_validation(task: Task) -> bool:

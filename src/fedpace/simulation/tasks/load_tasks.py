@@ -9,8 +9,9 @@ from typing import Protocol
 
 import numpy as np
 
+from fedpace.client.job import ValidationResult
 from fedpace.model.schema import Vector
-from fedpace.simulation.tasks.interface import DataClass
+from fedpace.simulation.tasks.interface import DataClass, TrainingJob
 from fedpace.simulation.tasks.load_profiles import SyntheticProfiles
 from fedpace.simulation.tasks.measured_profiles import MeasuredProfiles
 from fedpace.simulation.tasks.networks import (
@@ -30,6 +31,8 @@ from fedpace.simulation.tasks.supervised import (
     create_generator,
 )
 
+_INJECTED_ROW_COUNT = 3  # Per validation: one of each kind of anomaly.
+
 
 class ProfileSource(Protocol):
     @property
@@ -47,6 +50,12 @@ class ProfileSource(Protocol):
 
 class _ProfileOptions(TaskOptions, frozen=True):
     readings: ReadingsOptions | None = None  # None: synthetic profiles.
+    reports_scores: bool = False  # Whether validation reports have the histograms of a detector.
+
+    def build_task(self, network: Network, dataset: "ProfileDataset", seed: int) -> SupervisedTask:
+        return (DetectorTask if self.reports_scores else SupervisedTask)(
+            self, network, dataset, seed
+        )
 
     def create_source(self, seed: int) -> ProfileSource:
         if self.readings is None:
@@ -66,7 +75,7 @@ class AutoencoderOptions(_ProfileOptions, frozen=True):
         sizes = [width, self.hidden_size, self.code_size, self.hidden_size, width]
         network = DenseNetwork(sizes, differentiate_squared_error, linear_layers=[1])
         dataset = ProfileDataset(source, slice(None), slice(None), seed)
-        return SupervisedTask(self, network, dataset, seed)
+        return self.build_task(network, dataset, seed)
 
 
 class ForecasterOptions(_ProfileOptions, frozen=True):
@@ -82,7 +91,7 @@ class ForecasterOptions(_ProfileOptions, frozen=True):
         sizes = [input_size, self.hidden_size, self.hidden_size, output_size]
         network = DenseNetwork(sizes, differentiate_squared_error)
         dataset = ProfileDataset(source, slice(input_size), slice(input_size, None), seed)
-        return SupervisedTask(self, network, dataset, seed)
+        return self.build_task(network, dataset, seed)
 
 
 class ProfileDataset:
@@ -104,13 +113,23 @@ class ProfileDataset:
             rows = np.roll(rows, round(drift * self._source.readings_per_day / 24), axis=-1)
         return rows[..., self._input_columns], rows[..., self._target_columns]
 
+    def compute_scores(self, network: Network, weights: Vector, rows: Array, drift: float) -> Array:
+        """Return each row's mean squared error."""
+        inputs, targets = self.create_examples(rows, drift)
+        residuals = network.predict(weights, inputs) - targets
+        scores: Array = np.vecdot(residuals, residuals) / residuals.shape[-1]
+        return scores
+
+    def create_anomalous_rows(self, rows: Array, generator: np.random.Generator) -> Array:
+        anomalous = rows.copy()
+        inject_anomalies(anomalous[:, self._target_columns], generator)
+        return anomalous
+
     def score_model(self, network: Network, weights: Vector, drift: float) -> tuple[Array, Array]:
         """Each class has its own alarm threshold, or a poorly fitted class would score highest."""
         losses, recalls = [], []
         for rows in self._held_out_rows:
-            inputs, targets = self.create_examples(rows, drift)
-            residuals = network.predict(weights, inputs) - targets
-            normal, anomalous = np.vecdot(residuals, residuals) / residuals.shape[-1]
+            normal, anomalous = self.compute_scores(network, weights, rows, drift)
             losses.append(float(normal.mean()))
             recalls.append(compute_recall(normal, anomalous))
         return np.array(losses), np.array(recalls)
@@ -122,10 +141,29 @@ class ProfileDataset:
         stacks = []
         for class_index in range(len(self.classes)):
             rows = self._source.get_held_out_rows(class_index)
-            anomalous = rows.copy()
-            inject_anomalies(anomalous[:, self._target_columns], generator)
-            stacks.append(np.array([rows, anomalous]))
+            stacks.append(np.array([rows, self.create_anomalous_rows(rows, generator)]))
         return stacks
+
+
+class DetectorTask(SupervisedTask):
+    """Its devices also report each row's score, and those of copies with injected anomalies."""
+
+    dataset: ProfileDataset
+
+    def validate(self, jobs: Sequence[TrainingJob]) -> list[ValidationResult]:
+        return list(map(self._score_job, jobs))
+
+    def _score_job(self, job: TrainingJob) -> ValidationResult:
+        rows, generator = self.select_validation_rows(job), np.random.default_rng(job.seed)
+        anomalous = self.dataset.create_anomalous_rows(rows[:_INJECTED_ROW_COUNT], generator)
+        weights = job.weights / np.float32(self.options.weight_scale)
+        with np.errstate(all="ignore"):
+            scores = self.dataset.compute_scores(
+                self.network, weights, np.concatenate([rows, anomalous]), job.drift
+            )
+            normal_scores, anomaly_scores = np.split(scores, [len(rows)])
+            loss = float(normal_scores.mean())
+        return ValidationResult(loss, len(rows), normal_scores, anomaly_scores)
 
 
 def inject_anomalies(rows: Array, generator: np.random.Generator) -> None:

@@ -8,6 +8,7 @@ from typing import Annotated, Protocol
 import msgspec
 import numpy as np
 
+from fedpace.client.job import ValidationResult
 from fedpace.errors import InputError
 from fedpace.model.schema import ModelSchema, Vector, join_tensors
 from fedpace.simulation.tasks.interface import DataClass, Evaluation, LocalUpdate, TrainingJob
@@ -131,12 +132,15 @@ class SupervisedTask:
                     updates.update(zip(stack, results, strict=True))
         return [updates[index] for index in range(len(jobs))]
 
-    def validate(self, jobs: Sequence[TrainingJob]) -> list[float]:
+    def select_validation_rows(self, job: TrainingJob) -> Array:
+        rows = self.get_validation_rows(job.device_index, job.class_index)
+        indexes = np.arange(max(1, round(job.work_fraction * self.validation_sample_count)))
+        return rows.take(indexes + job.seed % len(rows), axis=0, mode="wrap")
+
+    def validate(self, jobs: Sequence[TrainingJob]) -> Sequence[float | ValidationResult]:
         losses, scale = [], np.float32(self.options.weight_scale)
         for job in jobs:
-            rows = self.get_validation_rows(job.device_index, job.class_index)
-            indexes = np.arange(max(1, round(job.work_fraction * self.validation_sample_count)))
-            rows = rows.take(indexes + job.seed % len(rows), axis=0, mode="wrap")
+            rows = self.select_validation_rows(job)
             inputs, targets = self.dataset.create_examples(rows[None], job.drift)
             weights = job.weights[None] / scale
             with np.errstate(all="ignore"):

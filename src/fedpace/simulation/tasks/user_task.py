@@ -5,6 +5,7 @@ from typing import cast
 
 import numpy as np
 
+from fedpace.client.job import ValidationResult
 from fedpace.errors import InputError
 from fedpace.model.schema import Vector
 from fedpace.simulation.tasks.interface import (
@@ -70,14 +71,18 @@ class UserTask:
             )
         return Evaluation(float(result.loss), losses, recalls)
 
-    def _validate_jobs(self, jobs: Sequence[TrainingJob]) -> list[float]:
+    def _validate_jobs(self, jobs: Sequence[TrainingJob]) -> list[float | ValidationResult]:
         copies = [job._replace(weights=job.weights.copy()) for job in jobs]
         result = cast(ValidationTask, self._task).validate(copies)
         try:
-            return [float(loss) for loss, _ in zip(result, jobs, strict=True)]
+            return [
+                item if isinstance(item, ValidationResult) else float(item)
+                for item, _ in zip(result, jobs, strict=True)
+            ]
         except (TypeError, ValueError):
             raise InputError(
-                f"validate() of task {self._name!r} must return a number per job, "
+                f"validate() of task {self._name!r} must return a number per job, or a "
+                f"ValidationResult, "
                 f"got {result!r:.80}"
             ) from None
 

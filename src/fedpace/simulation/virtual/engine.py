@@ -11,9 +11,11 @@ from contextlib import ExitStack, closing
 import numpy as np
 from threadpoolctl import threadpool_limits
 
+from fedpace.detection.results import find_served_threshold
 from fedpace.errors import InputError
 from fedpace.model.encoding import compute_digest
 from fedpace.model.schema import Vector
+from fedpace.monitoring.detection import summarize_detection
 from fedpace.serving.history import list_trial_summaries
 from fedpace.simulation.scenario import Scenario
 from fedpace.simulation.tasks.interface import Task
@@ -85,6 +87,7 @@ def run_simulation(
         coordinator.first_step_error,
         list_trial_summaries(coordinator.state.gate),
         [(seconds * scenario.time_scale, text) for seconds, text in coordinator.channel_events],
+        summarize_detection(coordinator.state.metadata),
     )
 
 
@@ -103,6 +106,7 @@ def _take_sample(
     elif evaluate_training or checkpoint.training is checkpoint.inference:
         training = task.evaluate(checkpoint.training, drift)
     pace, absence = coordinator.state.get_pace(), coordinator.state.metadata.census.absence
+    threshold = find_served_threshold(coordinator.state.metadata, coordinator.state.inference)
     return Sample(
         time_seconds=time_seconds,
         version=coordinator.state.version,
@@ -113,6 +117,7 @@ def _take_sample(
         traffic=fleet.traffic.summarize_traffic(),
         inference_version=coordinator.state.inference_version,
         validation_request_count=fleet.validators.request_count,
+        threshold=threshold.score if threshold else None,
         absent_count=absence.absent_count if absence else 0,
         job_rate_per_second=pace.job_rate_per_second / scenario.time_scale,
         deadline_seconds=pace.deadline_seconds * scenario.time_scale,

@@ -6,6 +6,7 @@ import msgspec
 import numpy as np
 
 from fedpace.model.arithmetic import Float64Array
+from fedpace.protocol.detection_status import DetectionStatus
 from fedpace.serving.state import TrialSummary
 from fedpace.simulation.tasks.interface import DataClass, Evaluation
 
@@ -54,6 +55,7 @@ class Sample(msgspec.Struct, frozen=True):
     inference_version: int = 0  # The served version, which `inference` evaluates.
     validation_request_count: int = 0  # Since the start.
     absent_count: int = 0  # Of the census's panel, while absent devices hold the served model.
+    threshold: float | None = None  # Of the served version.
 
     def sum_cohorts(self) -> CohortTotals:
         columns = zip(*map(msgspec.structs.astuple, self.cohorts.values()), strict=True)
@@ -72,6 +74,7 @@ class SimulationResult(msgspec.Struct, frozen=True):
     first_step_error: str | None = None
     trials: list[TrialSummary] = []  # The validation gate's latest decisions.
     channel_events: list[tuple[float, str]] = []  # Promotions and aborts, in fleet seconds.
+    detection: DetectionStatus | None = None
 
     def get_times(self) -> Float64Array:
         return np.array([sample.time_seconds for sample in self.samples])

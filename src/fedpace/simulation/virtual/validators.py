@@ -9,6 +9,7 @@ from fedpace.ledger.check_in import get_offered_encoding
 from fedpace.ledger.records import ValidationReportRecord
 from fedpace.model.encoding import get_payload_length
 from fedpace.protocol.messages import Feature
+from fedpace.protocol.metrics import join_metrics
 from fedpace.simulation.devices import (
     DeviceModel,
     can_validate,
@@ -22,6 +23,7 @@ from fedpace.simulation.tasks.interface import (
     ValidationTask,
     get_validation_sample_count,
     supports_validation,
+    validate_models,
 )
 from fedpace.simulation.virtual.coordinator import VirtualCoordinator
 from fedpace.simulation.virtual.schedule import SlotFields
@@ -86,14 +88,15 @@ class Validators:
                 TrainingJob(vector, index, device.class_index, plan.seed, drift, work_fraction)
                 for vector in weights
             ]
-            served_loss, candidate_loss = map(float, self._task.validate(jobs))
+            losses, metrics, sample_count = validate_models(self._task, jobs, plan.sample_count)
             record = ValidationReportRecord(
                 plan.report_seconds / scenario.time_scale,
                 trial.number,
                 device_id,
-                served_loss,
-                candidate_loss,
-                plan.sample_count,
+                losses[0],
+                losses[1],
+                sample_count,
+                join_metrics(*metrics),
             )
             heapq.heappush(self.reports, (plan.report_seconds, index, trial.number, record))
         return plan.duration_seconds
