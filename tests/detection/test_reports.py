@@ -112,6 +112,13 @@ def test_few_absurd_devices_do_not_move_the_threshold():
     assert (quantile.outlier_count, quantile.score) == (16, pytest.approx(expected, rel=0.01))
 
 
+def test_unusual_device_within_the_range_of_the_others_is_no_outlier():
+    scores = np.random.default_rng(2).lognormal(size=(1000, 32))
+    scores[:3] = np.quantile(scores, 0.9995)
+    quantile = compute_quantile(list(map(build_histogram, scores)))
+    assert np.mean(scores > quantile.score) == pytest.approx(0.01, rel=0.02)
+
+
 @pytest.mark.parametrize("scores", [[1.0] * 100, [0.0] * 95 + [1.0] * 5, [np.inf], [np.nan]])
 def test_equal_scores_have_no_threshold(scores):
     assert compute_quantile([build_histogram(scores)] * 500).resolution_error >= 1

@@ -133,12 +133,18 @@ def test_gate_withholds_a_lower_loss_outside_a_bound(options, name, second_reaso
     assert driver.decide_version().reason == second_reason
 
 
-def test_metrics_alone_cost_no_validation():
+def test_metrics_alone_cost_no_validation_and_no_time():
     drivers = [DetectorDriver(score=item, false_alarm_rate=0.0) for item in (None, score_version)]
-    assert [driver.decide_version().reason for driver in drivers] == ["accepted"] * 2
+    for driver in drivers:  # After a series of gains, a trial does not wait for the slow devices.
+        driver.validators[::3] = [
+            dataclasses.replace(item, latency_seconds=600) for item in driver.validators[::3]
+        ]
+        assert [driver.decide_version().reason for _ in range(5)] == ["accepted"] * 5
+    assert drivers[0].gate.decisions == drivers[1].gate.decisions
     assert drivers[0].request_count == drivers[1].request_count
     assert summarize_detection(drivers[0].metadata) is None
-    assert summarize_detection(drivers[1].metadata).stable.labels[0].values == {"missed": 0.5}
+    (fleet,) = summarize_detection(drivers[1].metadata).models[1].labels
+    assert fleet.values == {"missed": 0.5}
 
 
 def test_state_is_bounded_in_versions_labels_and_names(monkeypatch):

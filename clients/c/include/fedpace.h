@@ -227,8 +227,6 @@ typedef struct {
     float served_loss;
     float candidate_loss;
     uint32_t sample_count;
-    const fedpace_metrics *served_metrics; /* Each may be NULL. */
-    const fedpace_metrics *candidate_metrics;
 } fedpace_report;
 
 /* Returns the trained minus the base value at a flat index. It may be asked repeatedly. */
@@ -323,6 +321,11 @@ fedpace_status fedpace_get_receipt(fedpace_client *client, uint64_t base_version
 /* *is_recorded is false if the trial has expired. Either answer is final. */
 fedpace_status fedpace_report_validation(fedpace_client *client, const fedpace_report *report,
                                          bool *is_recorded);
+
+/* As fedpace_report_validation(), with each model's metrics. Either may be NULL. */
+fedpace_status fedpace_report_metrics(fedpace_client *client, const fedpace_report *report,
+                                      const fedpace_metrics *served,
+                                      const fedpace_metrics *candidate, bool *is_recorded);
 
 /* A higher score is more anomalous. Returns false, and adds nothing, at FEDPACE_MAX_SCORE_COUNT. */
 bool fedpace_add_score(fedpace_histogram *histogram, float score);

@@ -2,7 +2,8 @@
 #include "internal.h"
 
 static fedpace_status attempt_report(fedpace_client *client, const fedpace_report *report,
-                                     bool *is_recorded) {
+                                     const fedpace_metrics *served,
+                                     const fedpace_metrics *candidate, bool *is_recorded) {
     fedpace_message message;
     fedpace_start_device_request(client, "PUT", "validations/", report->trial);
     fedpace_write_text(client, "\r\nfedpace-served-loss: ");
@@ -11,8 +12,8 @@ static fedpace_status attempt_report(fedpace_client *client, const fedpace_repor
     fedpace_write_float(client, report->candidate_loss);
     fedpace_write_text(client, "\r\nfedpace-sample-count: ");
     fedpace_write_integer(client, report->sample_count);
-    fedpace_write_metrics(client, "served", report->served_metrics);
-    fedpace_write_metrics(client, "candidate", report->candidate_metrics);
+    fedpace_write_metrics(client, "served", served);
+    fedpace_write_metrics(client, "candidate", candidate);
     fedpace_write_text(client, "\r\ncontent-length: 0");
     fedpace_finish_headers(client);
     const fedpace_status status = fedpace_read_json_response(client, &message);
@@ -26,8 +27,14 @@ static fedpace_status attempt_report(fedpace_client *client, const fedpace_repor
 
 fedpace_status fedpace_report_validation(fedpace_client *client, const fedpace_report *report,
                                          bool *is_recorded) {
+    return fedpace_report_metrics(client, report, NULL, NULL, is_recorded);
+}
+
+fedpace_status fedpace_report_metrics(fedpace_client *client, const fedpace_report *report,
+                                      const fedpace_metrics *served,
+                                      const fedpace_metrics *candidate, bool *is_recorded) {
     fedpace_status status;
-    do status = attempt_report(client, report, is_recorded);
+    do status = attempt_report(client, report, served, candidate, is_recorded);
     while (fedpace_continue_call(client, status));
     return status;
 }

@@ -128,14 +128,14 @@ static int recode_payload(int source_encoding, int target_encoding) {
  * as the candidate's anomaly scores. */
 static fedpace_status report_metrics(fedpace_client *client, const fedpace_storage *storage) {
     static fedpace_metrics served, candidate = {.counters = {{"missed", 3}, {"a\r\nb", 16}}};
-    const fedpace_report report = {4, 2, 1, 16, &served, &candidate};
+    const fedpace_report report = {4, 2, 1, 16};
     uint8_t bytes[4];
     bool is_recorded;
     for (uint32_t offset = 0; storage->read(storage->context, offset, bytes, 4); offset += 4) {
         fedpace_add_score(&served.normal_scores, fedpace_decode_float32(bytes));
         fedpace_add_score(&candidate.anomaly_scores, -fedpace_decode_float32(bytes));
     }
-    return fedpace_report_validation(client, &report, &is_recorded);
+    return fedpace_report_metrics(client, &report, &served, &candidate, &is_recorded);
 }
 
 static fedpace_status run_cycle(fedpace_client *client, const fedpace_storage *storage,
@@ -144,7 +144,7 @@ static fedpace_status run_cycle(fedpace_client *client, const fedpace_storage *s
     bool is_recorded = true;
     fedpace_status status = fedpace_check_in(client, offer);
     if (!status && offer->should_validate) {
-        const fedpace_report report = {offer->validation_trial, INFINITY, NAN, 16, NULL, NULL};
+        const fedpace_report report = {offer->validation_trial, INFINITY, NAN, 16};
         status = fedpace_download(client, &offer->candidate, storage, &offsets[0]);
         if (!status) status = fedpace_report_validation(client, &report, &is_recorded);
     }

@@ -32,6 +32,7 @@ _MAX_OUTSTANDING_SHARE = 0.02  # Slow devices answer last, and their scores can 
 _REQUEST_MARGIN, _MAX_GROWTH_RATIO = 1.2, 3.0
 # A metric within this many standard errors of its bound asks for up to this many reports.
 _CLEAR_SCORE, _MAX_BOUND_REQUEST_COUNT = 2.5, 512
+_MIN_BOUND_REPORT_COUNT = 12
 _MIN_BOUND_SHARE = 0.5  # Of the sample: a few devices with a counter do not represent the fleet.
 _REVIEW_RATIO, _REVIEW_TIME_SHARE, _MIN_REVIEW_SECONDS = 1.4, 1 / 8, 0.1
 _SERVED, _CANDIDATE = 0, 1
@@ -179,10 +180,11 @@ class _MetricsReviewer:
             estimates.compute_alarm_terms(reports, threshold.alarm_bin) if threshold else {}
         )
         can_ask = self._can_ask and self._request_count < _MAX_BOUND_REQUEST_COUNT
-        if not self._response_count and not self._is_settled:
-            self._await_reports(0)
+        names = self._settings.list_bounded_names()
+        if names and self._response_count < _MIN_BOUND_REPORT_COUNT and not self._is_settled:
+            self._await_reports(0)  # The losses may have decided without the slow devices.
             return
-        for name in self._settings.list_bounded_names():
+        for name in names:
             if (name in ALARM_METRICS) != bool(threshold):
                 continue
             terms = alarm_terms.get(name) or estimates.compute_counter_terms(reports, name)

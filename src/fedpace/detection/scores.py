@@ -22,7 +22,7 @@ _DEVICE_MASS = 1 << 30
 _WEIGHT_UNIT = 1 << 16
 # Among this share of the devices, with the highest medians, those are outliers whose median
 # exceeds even the threshold that the other devices give for this multiple of the rate.
-_SUSPECT_SHARE, _OUTLIER_RATE_RATIO = 0.02, 0.1
+_SUSPECT_SHARE, _OUTLIER_RATE_RATIO = 0.02, 0.01
 _MIN_OUTLIER_SCORE_COUNT = 3  # The median of fewer scores is itself an ordinary false alarm.
 # The served score lies this many keys below its bin's edge. A score on that edge then compares as
 # it was counted, although a device's decimal parser can be a few keys off.
