@@ -10,7 +10,7 @@ from fedpace.policy.two_loop import (
     covariance,
     curvature,
     decay,
-    growth,
+    kurtosis,
     layout,
     restart,
     step,
@@ -32,7 +32,7 @@ def create_context(version=0, elapsed_seconds=10.0, **fields):
 
 def create_timing(delays, now=1e5, elapsed=10.0):
     delays = np.array(delays, np.float64)
-    return clock.Timing(now, elapsed, now - delays, now - delays, delays)
+    return clock.Timing(now, elapsed, now - delays, delays)
 
 
 def draw_normal(*shape, seed=0):
@@ -160,8 +160,8 @@ def test_step_has_the_radius_until_the_curvature_limits_it():
 
 def test_transport_follows_the_curvature_and_never_overshoots():
     ones, spectrum = np.ones((2, 2)), step.compute_spectrum(np.ones((2, 2)))
-    for gain, radius, expected in ((0.25, 1e9, 0.5), (0, 2, 0), (100, 1e9, -1)):
-        actual = step.transport_correction(ones, 2 * ones, spectrum, gain, radius)
+    for gain, expected in ((0.25, 0.5), (100, -1)):
+        actual = step.transport_correction(ones, 2 * ones, spectrum, gain)
         assert_allclose(actual, expected, atol=0.01)
 
 
@@ -195,12 +195,10 @@ def test_noise_ratio_is_the_share_of_noise_in_the_whitened_power():
     assert step.compute_noise_ratio([2 * noise], [spectrum], 9) == pytest.approx(0.25, rel=0.1)
 
 
-def test_only_normalized_updates_may_not_enlarge_a_block():
-    noise, values = draw_normal(5000), np.array([3.0, 0.0])
-    signs, heavy = (growth.advance_kurtosis(3, 0, item) for item in (np.sign(noise), noise**3))
-    assert_allclose(growth.remove_growth(np.array([1.0, 1.0]), values, signs), [0, 1])
-    assert_allclose(growth.remove_growth(np.array([-1.0, 1.0]), values, signs), [-1, 1])
-    assert_allclose(growth.remove_growth(np.array([1.0, 1.0]), values, heavy), [1, 1])
+def test_only_normalized_updates_get_smaller_steps():
+    noise = draw_normal(5000)
+    values = (kurtosis.advance_kurtosis(3, 0, item) for item in (np.sign(noise), noise, noise**3))
+    assert_allclose(list(map(kurtosis.compute_step_share, values)), [1 / 3, 1, 1], rtol=0.05)
 
 
 def test_weight_decay_and_rounding_errors_are_no_training():

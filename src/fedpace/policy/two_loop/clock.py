@@ -32,7 +32,6 @@ class Timing(NamedTuple):
     now: float
     elapsed: float
     base_times: Float64Array  # When each update's base version was published.
-    successor_times: Float64Array  # When the next one was. The job started between the two.
     delays: Float64Array  # From `base_times` to the arrival.
 
 
@@ -53,13 +52,13 @@ def advance_clock(
     now = float(clock.times[-1]) + elapsed
     versions = np.append(clock.versions, max(context.version, clock.versions[-1]) + 1)
     times, bases = np.append(clock.times, now), versions[-1] - 1 - batch.staleness
-    base_times, successor_times = (_interpolate_times(versions, times, bases + n) for n in (0, 1))
+    base_times = _interpolate_times(versions, times, bases)
     delays = np.maximum(np.minimum(batch.delay_seconds, now - base_times), _MIN_SECONDS)
     if len(versions) > _MAX_KNOT_COUNT:
         index = find_redundant_knot(times)
         versions, times = np.delete(versions, index), np.delete(times, index)
     clock = Clock(versions, times, interval + (elapsed - interval) / _INTERVAL_WINDOW, idle_seconds)
-    return clock, Timing(now, elapsed, base_times, successor_times, delays)
+    return clock, Timing(now, elapsed, base_times, delays)
 
 
 def find_redundant_knot(times: Float64Array) -> int:

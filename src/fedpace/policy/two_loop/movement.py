@@ -12,12 +12,12 @@ import math
 from collections.abc import Sequence
 
 from fedpace.model.schema import Vector
-from fedpace.policy.two_loop import covariance, curvature, decay, growth, step
+from fedpace.policy.two_loop import covariance, curvature, decay, kurtosis, step
 from fedpace.policy.two_loop.loops import Loops
 from fedpace.policy.two_loop.plan import HeaderState
 from fedpace.policy.two_loop.preconditioner import BlockView, Preconditioner
 
-_RADIUS, _CORRECTION_RADIUS = 9.0, 9.0
+_RADIUS = 9.0
 _TRANSPORT_RATIO = 2.5  # Of the fitted curvature.
 _PLAIN_SHARE = 0.25  # Of the updates in the recent window.
 # The radius is 0 up to this many devices, which soon overfit, and whole at twice as many.
@@ -66,8 +66,9 @@ def compute_movement(
     noise_share = min(
         1.0, step.compute_noise_ratio(updates, spectra, loops.compute_recent_variance())
     )
-    radius, multiplier = compute_radius(header, learning_rate), _PLAIN_SHARE * header.recent.mass
-    slow_radius = _CORRECTION_RADIUS * math.sqrt(full.lag_seconds / header.age_seconds)
+    step_share = kurtosis.compute_step_share(preconditioner.update_kurtosis)
+    radius = step_share * step_share * compute_radius(header, learning_rate)
+    multiplier = step_share * _PLAIN_SHARE * header.recent.mass
     min_variance = _MIN_UPDATE_SHARE * _MIN_UPDATE_SHARE * max(x.mean_variance for x in spectra)
     for view, spectrum, correction, update in zip(
         views, spectra, corrections, updates, strict=True
@@ -75,9 +76,7 @@ def compute_movement(
         offset = view.rotate_vector(distance)
         deviations = step.remove_offsets(average[view.indexes])
         scale = step.compute_scale(deviations)
-        update += step.transport_correction(
-            correction, offset, spectrum, slow_gain, slow_radius * scale
-        )
+        update += step.transport_correction(correction, offset, spectrum, slow_gain)
         block_radius = radius * scale * min(1.0, spectrum.mean_variance / min_variance)
         total = step.compute_step(update, spectrum, gain, block_radius)
         total *= compute_warm_up_share(header)
@@ -85,10 +84,6 @@ def compute_movement(
         if not view.is_small and min(deviations.shape) > 1:
             length = step.compute_root_mean_square(total)
             decay_share = decay.compute_decay_share(length, noise_share, scale, view.initial_scale)
-        if preconditioner.kurtosis < growth.GAUSSIAN_KURTOSIS and not view.is_small:
-            total = growth.remove_growth(
-                total, view.rotate_vector(average), preconditioner.kurtosis
-            )
         total += step.compute_plain_step(update, spectrum, gain, max(1.0, multiplier))
         total = covariance.restore_values(view.factors, total)
         movement[view.indexes] = total - decay_share * deviations

@@ -10,7 +10,7 @@ from fedpace.model.arithmetic import Float64Array, compute_dot, sum_values
 from fedpace.model.schema import Vector
 from fedpace.policy.blocks import Block
 from fedpace.policy.interface import StepContext
-from fedpace.policy.two_loop import covariance, curvature, growth, layout, step
+from fedpace.policy.two_loop import covariance, curvature, kurtosis, layout, step
 from fedpace.policy.two_loop.plan import FULL, RECENT_CONTRAST, SAMPLES, SINGLE, SLOW_CONTRAST, Plan
 
 # The covariance averages over the first number of versions plus a share of all, up to the last.
@@ -25,7 +25,7 @@ class Preconditioner(NamedTuple):
     is_small: tuple[bool, ...] = ()  # Whether each block started so small that it must grow.
     initial_scales: tuple[float, ...] = ()  # Of each block.
     version_count: int = 0
-    kurtosis: float = growth.GAUSSIAN_KURTOSIS
+    update_kurtosis: float = kurtosis.GAUSSIAN_KURTOSIS
     fits: tuple[curvature.GainFit, ...] = (curvature.GainFit(),) * 2  # Recent, then slow.
 
 
@@ -68,7 +68,7 @@ def advance_preconditioner(
     state = state._replace(
         factors=tuple(view.factors for view in views),
         version_count=count + 1,
-        kurtosis=growth.advance_kurtosis(state.kurtosis, count, sums[SINGLE]),
+        update_kurtosis=kurtosis.advance_kurtosis(state.update_kurtosis, count, sums[SINGLE]),
         fits=tuple(
             _advance_fit(fit, views[count % stride :: stride], plan, sums[row], offsets[row])
             for fit, row in zip(state.fits, (RECENT_CONTRAST, SLOW_CONTRAST), strict=True)

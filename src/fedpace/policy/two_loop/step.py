@@ -81,18 +81,15 @@ def compute_noise_ratio(
 
 
 def transport_correction(
-    correction: Float64Array, offset: Float64Array, spectrum: Spectrum, gain: float, radius: float
+    correction: Float64Array, offset: Float64Array, spectrum: Spectrum, gain: float
 ) -> Float64Array:
     """Return `correction` at a model that is `offset` from the one at which it was measured.
 
-        correction - min(gain * curvature + trust, 1) * offset
+        correction - min(gain * curvature, 1) * offset
 
-    The trust term cancels the correction at a distance of `radius`, whatever the curvature. The
-    limit holds because no stable job removes more than its whole error.
+    The limit holds because no stable job removes more than its whole error.
     """
-    roots = np.sqrt(spectrum.variances)
-    trust = compute_root_mean_square(correction / roots) / radius * roots
-    return np.asarray(correction - np.minimum(gain * spectrum.curvatures + trust, 1) * offset)
+    return np.asarray(correction - np.minimum(gain * spectrum.curvatures, 1) * offset)
 
 
 def compute_plain_step(

@@ -13,7 +13,6 @@ from fedpace.model.arithmetic import (
     Float64Array,
     compute_dot,
     compute_exponential,
-    compute_logarithm,
     sum_rows,
     sum_values,
 )
@@ -25,9 +24,8 @@ _NOISE_COUNT = 16.0
 _FULL_WINDOW_SHARE = 0.3
 _RETENTION = 0.97  # Per version, of the statistics from which T is chosen.
 # The candidates for T, from 1 ms to 12 days.
-_LOG_CANDIDATES = np.arange(-28, 56) / 4
-_CANDIDATES = compute_exponential(_LOG_CANDIDATES)
-_MAX_SAMPLE_COUNT, _SELECTIVITY, _MIN_MASS = 32, 30.0, 1e-100
+_CANDIDATES = compute_exponential(np.arange(-28, 56) / 4)
+_MAX_SAMPLE_COUNT, _MIN_MASS = 32, 1e-100
 
 
 class RecentWindow(NamedTuple):
@@ -62,8 +60,7 @@ def advance_recent_window(
     window: RecentWindow, timing: Timing, interval_seconds: float, round_count: float
 ) -> tuple[RecentWindow, Float64Array]:
     """Return the window and each update's share of it."""
-    base_ages = timing.now - timing.base_times
-    ages = 0.7 * base_ages + 0.3 * (timing.now - timing.successor_times)
+    ages = timing.now - timing.base_times
     sample = ages[:: math.ceil(len(ages) / _MAX_SAMPLE_COUNT), None]
     decays = _compute_decay(sample / _CANDIDATES)
     moments = sum_rows(np.stack([decays, decays * decays, decays * sample], 1))
@@ -75,7 +72,7 @@ def advance_recent_window(
     weights = _compute_decay(ages / seconds)
     retained = window.mass * _compute_retention(timing.elapsed, seconds)
     mass = retained + sum_values(weights)
-    age_total = retained * (window.lag_seconds + timing.elapsed) + compute_dot(weights, base_ages)
+    age_total = retained * (window.lag_seconds + timing.elapsed) + compute_dot(weights, ages)
     return window._replace(mass=mass, lag_seconds=age_total / mass), weights / mass
 
 
@@ -87,12 +84,10 @@ def select_window_seconds(
     renewal = 1 - _compute_decay(interval_seconds / _CANDIDATES)
     counts = mass * mass / square_mass / window.version_count * (2 - renewal) / renewal
     lags = interval_seconds / renewal + age_mass / mass
-    costs = compute_logarithm(lags * (1 + noise_count / counts))
+    costs = lags * (1 + noise_count / counts)
     # A candidate far below every age gives all updates the least weight, so it has no meaning.
     costs[mass < math.sqrt(_MIN_MASS)] = math.inf
-    # A soft minimum keeps T from jumping between two distant candidates of equal cost.
-    shares = _compute_decay(_SELECTIVITY * (costs - costs.min()))
-    return float(compute_exponential(compute_dot(shares, _LOG_CANDIDATES) / sum_values(shares)))
+    return float(_CANDIDATES[np.argmin(costs)])
 
 
 def advance_full_window(
