@@ -36,3 +36,7 @@ The cost of the first is that a repair waits 3 s for a paused holder, about once
 - Serving repairs from the workers, and a limit that resumes at once after it has lapsed.
 
 **Tests.** `tests/extents/test_busy_nodes.py`, and `test_worker_limits_requests_for_the_lag_of_its_own_loop` in `tests/server/test_backpressure.py`.
+
+## Downloads behind a rebuild
+
+An independent tester (a model) returned three empty nodes to three sites 80 ms apart. During their rebuild of over two minutes, 14 of 108 downloads from them timed out, against none of 116 elsewhere. From the code, repair and requests shared one queue of eight reads per source, so each now has its own. `test_read_does_not_wait_behind_a_rebuild` fails without that. The run on separate machines was not repeated.

@@ -96,3 +96,26 @@ async def test_file_name_cannot_leave_the_directory(start_stores: StartStores) -
     cluster = await start_stores(1)
     with pytest.raises(CorruptionError, match="not the name of an extent file"):
         cluster["node1"].read_local(Extent("../tls/ca.pem", 0, 1, 0, ()))
+
+
+async def test_read_does_not_wait_behind_a_rebuild(start_stores: StartStores, monkeypatch) -> None:
+    cluster = await start_stores(4)
+    slow, requested = [
+        await cluster.append_to_all_holders("node1", "payload", [_DATA]) for _ in range(2)
+    ]
+    store, is_released, started_reads = cluster["node4"], asyncio.Event(), []
+    read_range = store.locations.peers.read_range
+
+    async def delay_repair(member, extent, start, length):
+        if extent == slow:
+            started_reads.append(member.name)
+            await is_released.wait()
+        return await read_range(member, extent, start, length)
+
+    monkeypatch.setattr(store.locations.peers, "read_range", delay_repair)
+    monkeypatch.setattr("fedpace.extents.reader._REPAIR_HEDGE_SECONDS", 0.01)
+    repairs = asyncio.gather(*(store._reader.read(slow, includes_local=False) for _ in range(20)))
+    await wait_until_async(lambda: len(started_reads) == 3 * 8)
+    assert await asyncio.wait_for(store.read(requested), 20) == _DATA
+    is_released.set()
+    assert await repairs == [_DATA] * 20

@@ -40,13 +40,17 @@ _DEMOTION_SECONDS = 5.0
 _RETRY_SECONDS = 1.0
 
 
+def _create_semaphore() -> asyncio.Semaphore:
+    return asyncio.Semaphore(_MAX_READS_PER_SOURCE)
+
+
 @dataclass
 class _Source:
     """A node or an archive."""
 
-    semaphore: asyncio.Semaphore = field(
-        default_factory=lambda: asyncio.Semaphore(_MAX_READS_PER_SOURCE)
-    )
+    semaphore: asyncio.Semaphore = field(default_factory=_create_semaphore)
+    # A rebuild queues thousands of reads, which a device's download must not wait behind.
+    repair_semaphore: asyncio.Semaphore = field(default_factory=_create_semaphore)
     answer_time: float = 0.0
     demotion_end_time: float = 0.0
 
@@ -58,13 +62,14 @@ class _Source:
 class _Attempt:
     name: str
     source: _Source
-    hedge_seconds: float = HEDGE_SECONDS
+    is_repair: bool = False
     progress_time: float = field(default_factory=time.monotonic)
     is_queued: bool = True
 
     def get_hedge_time(self) -> float:
         answer_time = self.source.answer_time if self.is_queued else 0.0
-        return max(self.progress_time, answer_time) + self.hedge_seconds
+        hedge_seconds = _REPAIR_HEDGE_SECONDS if self.is_repair else HEDGE_SECONDS
+        return max(self.progress_time, answer_time) + hedge_seconds
 
 
 # Reads from the node or archive of the given name, or returns None if that has no good copy.
@@ -113,7 +118,6 @@ class ExtentReader:
     ) -> memoryview:
         names, errors = self._list_sources(extent), dict[str, str]()
         archives, retry_time = self._locations.archives, time.monotonic() + _RETRY_SECONDS
-        hedge_seconds = HEDGE_SECONDS if includes_local else _REPAIR_HEDGE_SECONDS
         if not includes_local:
             names.remove(self._locations.node_name)
         running: dict[asyncio.Task[memoryview | None], _Attempt] = {}
@@ -129,7 +133,7 @@ class ExtentReader:
                     for attempt in running.values():
                         attempt.source.demote_source()
                     name = names.pop(0)
-                    attempt = _Attempt(name, self._sources[name], hedge_seconds)
+                    attempt = _Attempt(name, self._sources[name], is_repair=not includes_local)
                     running[asyncio.create_task(self._read_source(name, read_copy, attempt))] = (
                         attempt
                     )
@@ -180,7 +184,8 @@ class ExtentReader:
     async def _read_source(
         self, name: str, read_copy: _ReadFunction, attempt: _Attempt
     ) -> memoryview | None:
-        async with attempt.source.semaphore:
+        source = attempt.source
+        async with source.repair_semaphore if attempt.is_repair else source.semaphore:
             attempt.is_queued, attempt.progress_time = False, time.monotonic()
             try:
                 data = await read_copy(name, attempt)
