@@ -535,7 +535,8 @@ def test_metrics_equal_the_python_client(run_call):
 def test_histogram_of_many_scores_keeps_their_upper_quantiles(run_call, arrange):
     scores = np.random.default_rng(3).normal(size=5000)
     histogram = report_scores(run_call, arrange(scores))[0].normal_scores
-    assert (len(histogram.counts), sum(histogram.counts)) == (32, 5000)
+    counts = metrics.join_ranges([histogram])[2]
+    assert (len(counts), counts.sum()) == (32, 5000)
     for rate in (0.002, 0.01, 0.1):
         threshold = ScoreTable([histogram]).find_quantile(np.ones(1), rate, 0).score
         assert np.mean(scores > threshold) == pytest.approx(rate, rel=0.11)
@@ -544,11 +545,11 @@ def test_histogram_of_many_scores_keeps_their_upper_quantiles(run_call, arrange)
 def test_threshold_is_parsed_into_its_signed_bin(run_call):
     assert "threshold" not in run_call("check-in", format_vector("train"))
     for value in [1.1e-30, -3e-17, 0.25, -1.0, 12345.678, 3e38]:
-        (expected_bin,) = metrics.build_histogram(value).first_bins
+        expected_bin = metrics.compute_bin(value)
         score = float(f"{metrics.convert_key_to_score((expected_bin + 1 << 12) - 256):.9g}")
         result = run_call("check-in", format_vector("train", inference_threshold=score))
         assert float(result["threshold"]) == pytest.approx(score, rel=4e-6, abs=0)
-        assert metrics.build_histogram(float(result["threshold"])).first_bins == (expected_bin,)
+        assert metrics.compute_bin(float(result["threshold"])) == expected_bin
 
 
 def test_older_version_is_neither_offered_nor_downloaded(run_call):

@@ -8,7 +8,7 @@ from fedpace.detection.estimates import Report, find_quantile
 from fedpace.errors import InputError
 from fedpace.ledger import records
 from fedpace.protocol import metrics
-from fedpace.protocol.metrics import Histogram, ModelMetrics, build_histogram
+from fedpace.protocol.metrics import ModelMetrics, build_histogram, pack_ranges
 from fedpace.protocol.reasons import RefusedError
 
 
@@ -25,12 +25,11 @@ def test_bins_have_the_order_of_the_scores():
     # 1.0 has the bits 0x3F800000, so its key is 0xBF800000; that of -1.0 is the complement.
     histogram = build_histogram([1.0, np.inf, -0.0, 0.0, -1.0, np.nan, -np.inf, 1e300])
     bins = 0x007FF, 0x407FF, 0x80000, 0xBF800, 0xFF800
-    assert histogram == Histogram(bins, bins, (2, 1, 2, 1, 2))
+    assert metrics.list_ranges(histogram) == list(zip(bins, bins, (2, 1, 2, 1, 2), strict=True))
 
 
 def test_largest_report_survives_the_headers_and_fits_in_4_kilobytes():
-    bins = range(2**20 - 64, 2**20)
-    histogram = Histogram(tuple(bins[::2]), tuple(bins[1::2]), (31_250,) * 32)
+    histogram = pack_ranges([(first, first + 1, 31_250) for first in range(2**20 - 64, 2**20, 2)])
     model = ModelMetrics(histogram, histogram, {c * 24: 2**32 - 1 for c in "abcdefgh"})
     headers = metrics.format_headers([model, model])
     assert metrics.parse_headers(headers, 2**32 - 1) == (model, model)
@@ -106,8 +105,8 @@ def test_devices_count_by_their_weight_and_not_by_their_rows():
 def test_few_absurd_devices_do_not_move_the_threshold():
     honest = list(map(build_histogram, np.random.default_rng(1).lognormal(size=(1000, 32))))
     expected = compute_quantile(honest).score
-    high = [Histogram((2**20 - 1,), (2**20 - 1,), (1_000_000,)), build_histogram([1e9] * 16)] * 8
-    low = [Histogram((0,), (99,), (1_000_000,))] * 4
+    high = [pack_ranges([(2**20 - 1, 2**20 - 1, 1_000_000)]), build_histogram([1e9] * 16)] * 8
+    low = [pack_ranges([(0, 99, 1_000_000)])] * 4
     quantile = compute_quantile(honest + high + low)
     assert (quantile.outlier_count, quantile.score) == (16, pytest.approx(expected, rel=0.01))
 

@@ -39,7 +39,7 @@ def test_every_version_is_served_with_its_own_threshold_and_replay_agrees():
         assert fleet.values == pytest.approx(expected | {"missed": 1 - recall}, abs=0.01)
         assert north.label == "region=north" and 0 < north.report_count < fleet.report_count
         assert north.counters == {"missed": 20 * (1 - recall) * north.report_count}
-        assert sum(north.normal_scores.counts) == 200 * north.report_count
+        assert sum(count for *_, count in north.normal_scores) == 200 * north.report_count
     assert not list(find_detection_problems(driver.metadata))
     state, _ = replay_log(driver.coordinator, driver.coordinator.log)
     assert state.metadata.detection == driver.metadata.detection

@@ -15,7 +15,7 @@ from fedpace.detection.scores import Quantile
 from fedpace.detection.state import Threshold
 from fedpace.ledger.records import DecisionReason
 from fedpace.ledger.state import LedgerState
-from fedpace.protocol.metrics import ALARM_METRICS, NO_METRICS
+from fedpace.protocol.metrics import ALARM_METRICS, NO_METRICS, join_ranges
 from fedpace.serving.fleet import FleetView
 from fedpace.serving.history import REASONS_WITHOUT_RESULT
 from fedpace.serving.review import ABSENCE_RATIO, Review
@@ -268,7 +268,7 @@ class _MetricsReviewer:
 
 
 def _count_normal_scores(reports: Sequence[Report]) -> int:
-    return sum(sum(scores.counts) for item in reports if (scores := item.metrics.normal_scores))
+    return int(join_ranges(item.metrics.normal_scores for item in reports)[2].sum())
 
 
 def _explain_error(quantile: Quantile) -> str:

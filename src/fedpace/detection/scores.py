@@ -7,13 +7,19 @@ change nothing. Scores are taken to be spread evenly over their range of bins.
 import math
 from bisect import bisect_left
 from collections.abc import Sequence
-from itertools import chain
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
-from fedpace.protocol.metrics import BIN_SHIFT, MAX_BIN, Histogram, convert_key_to_score
+from fedpace.protocol.metrics import (
+    BIN_SHIFT,
+    MAX_BIN,
+    Histogram,
+    convert_key_to_score,
+    count_ranges,
+    join_ranges,
+)
 
 FloatArray = NDArray[np.float64]
 
@@ -47,13 +53,10 @@ class ScoreTable:
     """The histograms of at least one device."""
 
     def __init__(self, histograms: Sequence[Histogram]) -> None:
-        lengths = np.array([len(item.counts) for item in histograms])
+        lengths = np.array(list(map(count_ranges, histograms)))
         self._offsets = np.cumsum(lengths) - lengths
-        first_bins, last_bins, counts = (
-            np.fromiter(chain.from_iterable(getattr(item, name) for item in histograms), np.int64)
-            for name in Histogram.__struct_fields__
-        )
-        self._ends = last_bins + 1
+        first_bins, last_bins, counts = join_ranges(histograms)
+        self._starts, self._ends = first_bins, last_bins + 1
         self._widths = self._ends - first_bins
         self.score_counts: NDArray[np.int64] = np.add.reduceat(counts, self._offsets)
         self._masses = counts * _DEVICE_MASS // np.repeat(self.score_counts, lengths)
@@ -75,8 +78,7 @@ class ScoreTable:
         # A sample that has missed the rare devices with many alarms looks too precise, so the
         # variance of independent rows is a lower bound.
         device_variance = max(0.0, math.fsum(deviations * deviations) - row_variance)
-        is_split = (self._ends - self._widths < alarm_bin) & (alarm_bin < self._ends)
-        split_masses = np.add.reduceat(self._masses * is_split, self._offsets)
+        split_masses = np.add.reduceat(self._masses * self._find_split(alarm_bin), self._offsets)
         split_share = math.fsum(fractions * split_masses) / _DEVICE_MASS
         # Nine digits identify a float32.
         score = float(f"{convert_key_to_score(max((alarm_bin << BIN_SHIFT) - _KEY_MARGIN, 0)):.9g}")
@@ -93,15 +95,22 @@ class ScoreTable:
         )
 
     def _compute_masses(self, alarm_bin: int) -> NDArray[np.int64]:
-        overlaps = np.minimum(np.maximum(self._ends - alarm_bin, 0), self._widths)
-        return np.add.reduceat(self._masses * overlaps // self._widths, self._offsets)
+        masses, split = (
+            self._masses * (alarm_bin < self._ends),
+            np.flatnonzero(self._find_split(alarm_bin)),
+        )
+        masses[split] = masses[split] * (self._ends[split] - alarm_bin) // self._widths[split]
+        return np.add.reduceat(masses, self._offsets)
+
+    def _find_split(self, alarm_bin: int) -> NDArray[np.bool_]:
+        return np.asarray((self._starts < alarm_bin) & (alarm_bin < self._ends), np.bool_)
 
     def _find_bin(self, units: NDArray[np.int64], rate: float) -> int:
         """Return the lowest bin that at most `rate` of the scores reach."""
         max_mass = rate * int(units.sum()) * _DEVICE_MASS
 
         def is_high_enough(alarm_bin: int) -> bool:
-            return int((self._compute_masses(alarm_bin) * units).sum()) <= max_mass
+            return int(self._compute_masses(alarm_bin) @ units) <= max_mass
 
         return bisect_left(range(MAX_BIN + 1), True, key=is_high_enough)
 

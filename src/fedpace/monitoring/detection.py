@@ -13,6 +13,7 @@ from fedpace.protocol.detection_status import (
     ModelStatus,
     ThresholdStatus,
 )
+from fedpace.protocol.metrics import list_ranges
 
 
 def summarize_detection(metadata: Metadata) -> DetectionStatus | None:
@@ -69,8 +70,8 @@ def _describe_model(version: int, result: ModelResult) -> ModelStatus:
             sums.report_count,
             sums.compute_values(),
             dict(sums.counters),
-            sums.normal_scores,
-            sums.anomaly_scores,
+            list_ranges(sums.normal_scores),
+            list_ranges(sums.anomaly_scores),
         )
         for label, sums in sorted(result.sums.items())
     ]

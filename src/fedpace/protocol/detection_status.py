@@ -2,7 +2,7 @@
 
 import msgspec
 
-from fedpace.protocol.metrics import Histogram
+from fedpace.protocol.metrics import Range
 
 
 class ThresholdStatus(msgspec.Struct, frozen=True):
@@ -21,8 +21,8 @@ class LabelMetrics(msgspec.Struct, frozen=True):
     report_count: int
     values: dict[str, float]  # By metric: a share, in which devices count equally.
     counters: dict[str, int]
-    normal_scores: Histogram | None
-    anomaly_scores: Histogram | None
+    normal_scores: list[Range]  # The first bin, the last bin and the count.
+    anomaly_scores: list[Range]
 
 
 class ModelStatus(msgspec.Struct, frozen=True):

@@ -8,9 +8,8 @@ scores, so a range holds only a small share of the number of scores above it.
 
 import operator
 import re
-from bisect import bisect_right
 from collections.abc import Iterable, Mapping, Sequence
-from itertools import pairwise
+from typing import NewType
 
 import msgspec
 import numpy as np
@@ -28,20 +27,20 @@ MAX_BIN = (1 << (KEY_BITS - BIN_SHIFT)) - 1
 # The coordinator derives these from the histograms, so no counter can have their names.
 FALSE_ALARM_RATE, RECALL, PRECISION = ALARM_METRICS = ("false_alarm_rate", "recall", "precision")
 
+_RANGE_DTYPE = np.dtype(("<u4", 3))
+_MAX_SUM = 2**32 - 1
 _SIGN_BIT, _KEY_MASK = 1 << (KEY_BITS - 1), (1 << KEY_BITS) - 1
 _NAME_PATTERN = re.compile(r"[a-z][a-z0-9_]{0,23}")
 _COUNTER_PATTERN = re.compile(r" *([^= ]*)=([0-9]{1,10}) *")
 _RANGE_PATTERN = re.compile(r" *([0-9]{1,7})(?:-([0-9]{1,7}))?:([0-9]{1,10}) *")
 # The shares to try, in percent.
-_RANGE_PERCENTAGES = (0, 5, 10, 15, 20, 30, 40, 60, 100, 1000)
+_RANGE_PERCENTAGES = (5, 10, 15, 20, 30, 40, 60, 100, 1000)
 
 
-class Histogram(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
-    """Disjoint, inclusive ranges of bins in increasing order, and the number of scores in each."""
-
-    first_bins: tuple[int, ...]
-    last_bins: tuple[int, ...]
-    counts: tuple[int, ...]
+# Disjoint, inclusive ranges of bins in increasing order. Each is its first bin, its last bin and
+# its number of scores, as little-endian uint32, so that thousands of histograms join in one copy.
+Histogram = NewType("Histogram", bytes)
+Range = tuple[int, int, int]
 
 
 class ModelMetrics(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
@@ -83,10 +82,31 @@ def build_histogram(scores: ArrayLike) -> Histogram | None:
 
 
 def sum_histograms(histograms: Iterable[Histogram | None]) -> Histogram | None:
-    """Ranges overlap, so each counts in its middle bin."""
-    rows = [row for item in histograms if item for row in _list_ranges(item)]
-    first_bins, last_bins, counts = np.array(rows, np.int64).reshape(-1, 3).T
+    """Ranges overlap, so each counts in its middle bin. A sum saturates at 2**32 - 1."""
+    first_bins, last_bins, counts = join_ranges(histograms)
     return _group_bins((first_bins + last_bins) // 2, counts)
+
+
+def pack_ranges(ranges: ArrayLike) -> Histogram:
+    return Histogram(np.array(ranges, "<u4").tobytes())
+
+
+def list_ranges(histogram: Histogram | None) -> list[Range]:
+    return list(map(tuple, join_ranges([histogram]).T.tolist()))
+
+
+def count_ranges(histogram: Histogram) -> int:
+    return len(histogram) // _RANGE_DTYPE.itemsize
+
+
+def join_ranges(histograms: Iterable[Histogram | None]) -> NDArray[np.int64]:
+    """Return three rows: the first bins, the last bins and the counts."""
+    ranges = np.frombuffer(b"".join(filter(None, histograms)), _RANGE_DTYPE)
+    return ranges.T.astype(np.int64, order="C")
+
+
+def compute_bin(score: float) -> int:
+    return list_ranges(build_histogram(score))[0][0]
 
 
 def convert_key_to_score(key: int) -> float:
@@ -123,32 +143,26 @@ def join_metrics(served: ModelMetrics, candidate: ModelMetrics) -> MetricsPair |
     return None if served == candidate == NO_METRICS else (served, candidate)
 
 
-def _list_ranges(histogram: Histogram) -> list[tuple[int, int, int]]:
-    return list(zip(histogram.first_bins, histogram.last_bins, histogram.counts, strict=True))
-
-
 def _group_bins(bins: NDArray[np.int64], counts: NDArray[np.int64]) -> Histogram | None:
     """`bins` can repeat. Each range takes the next lower bins while it stays within its share."""
     if not len(bins):
         return None
     order = np.argsort(-bins)
     is_last = np.diff(bins[order], append=-1) != 0
-    descending = bins[order][is_last].tolist()
-    totals = [0, *np.cumsum(counts[order])[is_last].tolist()]  # Of the bins before each index.
+    descending = bins[order][is_last]
+    totals = np.append(0, np.cumsum(counts[order])[is_last])  # Of the bins before each index.
+    edges = list(range(len(descending) + 1)) if len(descending) <= MAX_RANGE_COUNT else [0]
     for percentage in _RANGE_PERCENTAGES:
-        edges = [0]
-        while edges[-1] < len(descending) and len(edges) <= MAX_RANGE_COUNT:
-            limit = totals[edges[-1]] * (100 + percentage) // 100
-            edges.append(max(bisect_right(totals, limit) - 1, edges[-1] + 1))
         if edges[-1] == len(descending):
             break
+        edges = [0]
+        while edges[-1] < len(descending) and len(edges) <= MAX_RANGE_COUNT:
+            limit = int(totals[edges[-1]]) * (100 + percentage) // 100
+            edges.append(max(int(totals.searchsorted(limit, "right")) - 1, edges[-1] + 1))
     edges[-1] = len(descending)
-    ranges = list(pairwise(edges))[::-1]
-    return Histogram(
-        tuple(descending[end - 1] for _, end in ranges),
-        tuple(descending[start] for start, _ in ranges),
-        tuple(totals[end] - totals[start] for start, end in ranges),
-    )
+    starts, ends = np.array(edges[:-1]), np.array(edges[1:])
+    sums = np.minimum(totals[ends] - totals[starts], _MAX_SUM)
+    return pack_ranges(np.array([descending[ends - 1], descending[starts], sums]).T[::-1])
 
 
 def _list_header_names(model_name: str) -> list[str]:
@@ -159,7 +173,7 @@ def _list_header_names(model_name: str) -> list[str]:
 def _format_histogram(histogram: Histogram | None) -> str:
     return ",".join(
         f"{first}:{count}" if first == last else f"{first}-{last}:{count}"
-        for first, last, count in (_list_ranges(histogram) if histogram else ())
+        for first, last, count in list_ranges(histogram)
     )
 
 
@@ -204,7 +218,7 @@ def _parse_histogram(text: str) -> Histogram | None:
         return None
     if len(items := text.split(",")) > MAX_RANGE_COUNT:
         raise InputError(f"a histogram can have {MAX_RANGE_COUNT} ranges, got {len(items)}")
-    ranges: list[tuple[int, int, int]] = []
+    ranges: list[Range] = []
     for item in items:
         if (match := _RANGE_PATTERN.fullmatch(item)) is None:
             raise InputError(f"expected BIN:COUNT or FIRST-LAST:COUNT, got {item!r:.50}")
@@ -214,7 +228,6 @@ def _parse_histogram(text: str) -> Histogram | None:
                 f"bins must increase up to {MAX_BIN}, with counts of at least 1, got {item!r}"
             )
         ranges.append((first, last, count))
-    first_bins, last_bins, counts = zip(*ranges, strict=True)
-    if sum(counts) > MAX_SCORE_COUNT:
-        raise InputError(f"a histogram can have {MAX_SCORE_COUNT} scores, got {sum(counts)}")
-    return Histogram(first_bins, last_bins, counts)
+    if (total := sum(count for _, _, count in ranges)) > MAX_SCORE_COUNT:
+        raise InputError(f"a histogram can have {MAX_SCORE_COUNT} scores, got {total}")
+    return pack_ranges(ranges)

@@ -15,7 +15,7 @@ from cryptography.hazmat.primitives.asymmetric import ec, utils
 from fedpace.errors import InputError
 from fedpace.model.encoding import Encoding
 from fedpace.protocol.messages import CheckIn
-from fedpace.protocol.metrics import build_histogram
+from fedpace.protocol.metrics import compute_bin
 
 _CURVE, _ALGORITHM = ec.SECP256R1(), ec.ECDSA(hashes.SHA256())
 _CURVE_ORDER = 0xFFFFFFFF00000000FFFFFFFFFFFFFFFFBCE6FAADA7179E84F3B9CAC2FC632551
@@ -27,9 +27,7 @@ def encode_signed_fields(model_name: str, check_in: CheckIn) -> bytes:
 
     A threshold is signed as its bin, on which inexact decimal parsers still agree.
     """
-    threshold = build_histogram(
-        () if check_in.inference_threshold is None else check_in.inference_threshold
-    )
+    threshold = check_in.inference_threshold
     encoding, payload_digest = Encoding.FLOAT32, check_in.inference_digest
     name, digest = check_in.inference_compact_encoding, check_in.inference_compact_digest
     if name and digest and check_in.inference_compact_length:
@@ -40,7 +38,7 @@ def encode_signed_fields(model_name: str, check_in: CheckIn) -> bytes:
         + bytes([encoding])
         + bytes.fromhex(check_in.inference_digest)
         + bytes.fromhex(payload_digest)
-        + (threshold.first_bins[0].to_bytes(4, "big") if threshold else b"")
+        + (b"" if threshold is None else compute_bin(threshold).to_bytes(4, "big"))
     )
 
 
