@@ -57,6 +57,19 @@ def test_drift_lowers_the_age():
     assert ages[2] < ages[0] < 0.6 * ages[1]
 
 
+def test_wait_for_the_launch_is_no_training_time():
+    def train_model(wait_seconds):
+        fleet = create_cold_fleet(name=NAME)
+        fleet.publish_version([0], elapsed_seconds=wait_seconds, **DEVICES)
+        for version in range(1, 40):
+            staleness = np.minimum(MIXED_STALENESS, version)
+            delays = staleness + 0.5 + wait_seconds * (staleness == version)
+            fleet.publish_version(delay_seconds=delays, **DEVICES)
+        return fleet.driver.parameters
+
+    np.testing.assert_allclose(train_model(60.0), train_model(10.0), atol=1e-3)
+
+
 def test_bound_covers_jobs_that_have_not_been_seen():
     fleet = create_cold_fleet(name=NAME, max_staleness=100)
     fleet.train(150, elapsed_seconds=20.0)

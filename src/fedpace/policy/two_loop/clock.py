@@ -39,6 +39,15 @@ def start_clock(version: int) -> Clock:
     return Clock(np.array([float(version)]), np.zeros(1))
 
 
+def is_launch_wait(clock: Clock, context: StepContext) -> bool:
+    """Return whether the clock's only interval was mostly the wait for the fleet's launch.
+
+    The jobs on the first version would then count as slow, although they are the newest.
+    """
+    limit = _MAX_INTERVAL_RATIO * max(context.elapsed_seconds, _MIN_SECONDS)
+    return len(clock.times) == 2 and clock.interval_seconds > limit
+
+
 def advance_clock(
     clock: Clock, context: StepContext, batch: UpdateBatch, admitted_delay_seconds: float
 ) -> tuple[Clock, Timing]:

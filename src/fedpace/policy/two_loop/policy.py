@@ -6,7 +6,7 @@ from fedpace.model.arithmetic import Float64Array, compute_norm
 from fedpace.model.schema import Vector
 from fedpace.policy.interface import Pace, PolicyState, StepContext, StepResult, UpdateBatch
 from fedpace.policy.two_loop import pacing
-from fedpace.policy.two_loop.clock import start_clock
+from fedpace.policy.two_loop.clock import is_launch_wait, start_clock
 from fedpace.policy.two_loop.optimizer import ModelState, advance_model, start_model
 from fedpace.policy.two_loop.options import Options
 from fedpace.policy.two_loop.plan import FULL, HeaderState, plan_version
@@ -44,12 +44,14 @@ class TwoLoopPolicy(Options, frozen=True):
     def compute_weights(
         self, state: PolicyState, context: StepContext, batch: UpdateBatch
     ) -> Float64Array:
-        return plan_version(_load_header(state), context, batch, self).update_weights
+        header = _load_header(self._discard_launch_wait(state, context))
+        return plan_version(header, context, batch, self).update_weights
 
     def compute_clipping(
         self, state: PolicyState, context: StepContext, batch: UpdateBatch
     ) -> Float64Array:
-        return plan_version(_load_header(state), context, batch, self).clipping
+        header = _load_header(self._discard_launch_wait(state, context))
+        return plan_version(header, context, batch, self).clipping
 
     def apply_step(
         self,
@@ -59,6 +61,7 @@ class TwoLoopPolicy(Options, frozen=True):
         weights: Float64Array,
         sums: Vector,
     ) -> StepResult:
+        state = self._discard_launch_wait(state, context)
         plan = plan_version(_load_header(state), context, batch, self)
         header, timing = plan.state, plan.timing
         model = decode_state(state["model"], ModelState)
@@ -97,6 +100,15 @@ class TwoLoopPolicy(Options, frozen=True):
         return StepResult(
             _store_state(header, model, restart), parameters, pace, model.average, share
         )
+
+    def _discard_launch_wait(self, state: PolicyState, context: StepContext) -> PolicyState:
+        """Return a state whose training time starts at the current version, if it must."""
+        previous = _load_header(state)
+        if not is_launch_wait(previous.clock, context):
+            return state
+        initial = self.initialize_state(context)
+        header = _load_header(initial)._replace(start_version=previous.start_version)
+        return initial | {"header": encode_state(header), "restart": state["restart"]}
 
     def _compute_pace(self, header: HeaderState, max_staleness: int) -> Pace:
         now_seconds, mean_interval = float(header.clock.times[-1]), header.clock.interval_seconds
