@@ -2,9 +2,10 @@
 
 Usage: python -m experiments.two_loop_screening CASE_PATTERN SEED [VARIANT ...]
 
-A variant overrides constants, as in step._DAMPING=0.6,optimizer._MOMENTUM=0.5; the empty one is the
-default. A score is the tuned baseline's time to its six-hour loss over the policy's. After a miss,
-it is the baseline's time to the policy's last loss over the run's length.
+A variant overrides constants or calls functions of `two_loop_levers`, as in
+step._DAMPING=0.6,scale_delays=0.05; the empty one is the default. A score is the tuned baseline's
+time to its six-hour loss over the policy's. After a miss, it is the baseline's time to the policy's
+last loss over the run's length. It does not show a loss that rises again later.
 """
 
 import importlib
@@ -23,6 +24,7 @@ from benchmarks.policy.scale.replica import Replica, load_jobs
 from benchmarks.policy.scale.storage import load_cached_array
 from benchmarks.policy.scale.task import ScaleTask
 from benchmarks.policy.scale.tuning import complete_options, read_trials
+from experiments import two_loop_levers
 from fedpace.policy.fedbuff import FedBuff
 from fedpace.policy.two_loop.policy import TwoLoopPolicy
 
@@ -43,12 +45,18 @@ def find_crossing_index(losses: np.ndarray, target: float) -> float:
     return float(np.interp(-target, -held, np.arange(len(held))))
 
 
-def score_variant(case: Case, seed: int, variant: str) -> float:
+def apply_variant(variant: str) -> None:
     for assignment in filter(None, variant.split(",")):
         path, value = assignment.split("=")
-        module_name, name = path.split(".")
-        module = importlib.import_module(f"fedpace.policy.two_loop.{module_name}")
-        setattr(module, name, type(getattr(module, name))(value))
+        module_name, _, name = path.rpartition(".")
+        if module_name:
+            module = importlib.import_module(f"fedpace.policy.two_loop.{module_name}")
+            setattr(module, name, type(getattr(module, name))(value))
+        else:
+            getattr(two_loop_levers, name)(float(value))
+
+
+def score_variant(case: Case, seed: int, variant: str) -> float:
     options, bound = complete_options(read_trials(case)[0]["options"])
     stream = generate_losses(case, seed, FedBuff(**options), bound)
     baseline = load_cached_array(
@@ -56,6 +64,7 @@ def score_variant(case: Case, seed: int, variant: str) -> float:
         repr((options, bound)).encode(),
         lambda: np.array(list(islice(stream, 1 + 8 * _SAMPLES_PER_HOUR))),
     )
+    apply_variant(variant)
     target, losses = baseline[6 * _SAMPLES_PER_HOUR :].max(), []
     max_index = int((4 if case.fleet == "all_slow" else 2.5) * _SAMPLES_PER_HOUR)
     for loss in islice(generate_losses(case, seed, TwoLoopPolicy(), 5000), 1 + max_index):

@@ -1,0 +1,70 @@
+"""Oracles and rejected changes of the two-loop policy; see journal/optimizer-levers.md.
+
+Each function patches the running process, and takes one number. The screening calls it for a
+variant such as scale_delays=0.05. An oracle changes only the policy's run, not the baseline's.
+"""
+
+import numpy as np
+
+from benchmarks.policy.scale.replica import Replica
+from benchmarks.policy.scale.task import ScaleTask
+from fedpace.policy.two_loop import step, weighting
+
+
+def scale_delays(ratio: float) -> None:
+    """Oracle: each update arrives at the same time, but its job starts later."""
+    initialize = Replica.__init__
+
+    def initialize_replica(replica, task, jobs, *arguments):
+        jobs = jobs.copy()
+        jobs["start"] = jobs["end"] - ratio * (jobs["end"] - jobs["start"])
+        initialize(replica, task, jobs, *arguments)
+
+    Replica.__init__ = initialize_replica
+
+
+def average_jobs(job_count: float) -> None:
+    """Oracle: each update is the mean of `job_count` devices of the same class."""
+    train, generator = ScaleTask.train_columns, np.random.default_rng(0)
+
+    def train_columns(task, weights, classes, devices, seeds):
+        updates, losses = train(task, weights, classes, devices, seeds)
+        for _ in range(int(job_count) - 1):
+            others = generator.integers(1 << 20, size=len(devices))
+            updates += train(task, weights, classes, others, seeds)[0]
+        return updates / np.float32(job_count), losses
+
+    ScaleTask.train_columns = train_columns
+
+
+def soften_orthogonalization(ratio: float) -> None:
+    """Saturate only the singular values above `ratio` times their median."""
+
+    def orthogonalize_matrix(matrix):
+        left, values, right = np.linalg.svd(matrix, full_matrices=False)
+        return left * (values / np.hypot(values, ratio * np.median(values) + 1e-30)) @ right
+
+    step.orthogonalize_matrix = orthogonalize_matrix
+
+
+def whiten_step(exponent: float) -> None:
+    """Divide the orthogonalized step by variance^`exponent`, and keep its length."""
+    compute_step = step.compute_step
+
+    def compute_whitened_step(update, spectrum, *arguments):
+        original = compute_step(update, spectrum, *arguments)
+        whitened = original / spectrum.variances**exponent
+        return whitened * (np.linalg.norm(original) / (np.linalg.norm(whitened) + 1e-30))
+
+    step.compute_step = compute_whitened_step
+
+
+def weigh_by_loss(exponent: float) -> None:
+    """Restore the magnitude that local Adam removes, from each job's training loss."""
+    compute_scaling = weighting.compute_work_scaling
+
+    def compute_loss_scaling(state, batch):
+        ratios = batch.training_loss / batch.training_loss.mean()
+        return compute_scaling(state, batch) * ratios**exponent
+
+    weighting.compute_work_scaling = compute_loss_scaling

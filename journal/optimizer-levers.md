@@ -1,0 +1,108 @@
+# Levers toward four times the speed of FedBuff
+
+## Problem
+
+The two-loop policy reached the tuned baseline's six-hour loss 2.2 times as fast on the 14 development cases. The goal is 4, and no case below 1. **It is still missed.** Of about 150 variants, one gave a gain that held on another seed and on new problems: a decay of the growth that noise causes.
+
+## Method
+
+Scores are those of `experiments/two_loop_screening.py`: candidates in the replica, until the target or for 2.5 hours (4 if all devices are slow), without a hold. Most come from a float32 copy of the policy with switches, which scored 2.40 on the 14 cases where the product had 2.48. That copy was not kept; `experiments/two_loop_levers.py` has two oracles and three of the levers, rewritten for the product. The seed is 0 unless stated. One case varies by 5 to 15% between similar variants, and `bearing` by a factor of three, so a mean that differs by under 5% shows nothing.
+
+`scale_confirmation` has four new problems: a Gaussian likelihood with momentum and clipping, a cross network with embeddings, gated residual blocks with local Adam, and a pretrained deep network with eight local steps. Their baselines have 20 trials each. **They are no longer unseen:** three of them took part in the choice between the forms of the decay. No policy was run on `scale_held_out`.
+
+## What limits each case
+
+| Case | Policy | Best of ½, 1 and 2 times the radius | A quarter of the noise variance | No delay | Synchronous SOAP, 32 updates per step | The same, 256 |
+|---|---|---|---|---|---|---|
+| `keyword-correlated` | 1.5 | 1.5 | 3.0 | 3.5 | 7.5; 14 with weight decay | 4.2; 5.4 |
+| `bearing-independent` | 1.3 | 2.5 | 9.4 | 1.1 | | |
+| `residual-independent` | 1.0 | 1.0 | 1.5 | 1.5; 2.2 without the slow loop | 2.4 | 1.0 |
+| `softmax-independent` | 2.0 | 2.2 | 3.3 | 2.5; 3.8 at 5% of the delay | 4.1 | 3.3 |
+| `factorization-correlated` | 1.7 | 1.7 | 3.4 | 2.6 | 2.7 | 2.4 |
+| `tokens-mostly_slow` | 2.2 | 2.2 | 4.8 | 7.5 | | |
+| `convolution-correlated` | 3.2 | 3.2 | 3.4 | 3.3 | | |
+| `autoencoder-correlated` | 3.1 | 3.2 | 3.4 | 17 | | |
+
+The SOAP columns have no staleness, and are each case's best of 10 to 20 settings. The policy's lag is about 110 s, or 220 updates, so the last column is the nearest to what a real fleet allows.
+
+- **No optimizer that was tried reaches 4 on `residual` or `factorization`, even without staleness.** `softmax` only just does. These are the best results found, not proven bounds.
+- **A radius per task is worth 2%,** apart from `bearing`. A radius from hypergradients or randomized experiments was therefore not built.
+- **`residual` needs more sequential steps.** Its baseline steps every 4 s on the fastest devices. SOAP with 128 s per step only matches it.
+- **Slow devices limit `keyword`, `tokens` and `autoencoder`.** A speed-up of 4 means 90 minutes, which is about two of their round trips.
+
+Exact curvature and a fit of many epochs to the samples seen so far were not measured.
+
+## The decay
+
+The first steps about doubled the weights of `keyword`, which then kept that size. Much of a normalized step is noise, and in directions that the loss barely constrains nothing removes it. With r the step length over the block's scale:
+
+| Share of the weights removed per step | Mean of 8 | `keyword` | `tokens` | `density` | `clicks` | `deep` | `autoencoder` | `forecaster` |
+|---|---|---|---|---|---|---|---|---|
+| None | 2.50 | 1.5 | 2.2 | 1.5 | 1.7 | 3.9 | 3.1 | 4.4 |
+| 2 r² | 3.03 | 3.1 | 2.8 | 2.5 | 2.0 | 5.9 | 2.4 | 3.6 |
+| 5 r² | 2.00 | 2.3 | 1.8 | 2.6 | 1.5 | 5.4 | 1.6 | 0.9 |
+| 4 r², only where the weights move inward | 2.76 | 3.4 | 2.8 | 1.6 | 1.9 | 4.8 | 2.5 | 2.9 |
+| 3 r² × the noise share | 2.94 | 2.5 | 2.7 | 2.5 | 1.9 | 5.2 | 2.5 | 4.1 |
+| 4 r² × the grown share | 2.87 | 2.0 | 2.7 | 2.4 | 1.8 | 4.5 | 2.9 | 4.3 |
+| 8 r² × the grown share | 2.71 | 2.0 | 2.2 | 2.1 | 2.0 | 4.4 | 2.8 | 4.4 |
+
+The plain form scores best, but it is sensitive to its constant, and erases a pretrained model that has not grown. The product has 4 r² times the grown share, 1 − (initial scale / scale)², times the noise share. Blocks that start near zero are exempt: 2 r² took `softmax` from 2.3 to 1.6. Decay of only the initial weights gave `keyword` 2.2 where the plain form gave 3.2.
+
+On seed 1, in the product:
+
+| Form | Mean of 18 | `keyword` | `bearing` | `tokens` | `density` | `clicks` | `deep` |
+|---|---|---|---|---|---|---|---|
+| None | 2.43 | 1.61 | 1.62 | 2.20 | 0.97 | 1.24 | 4.32 |
+| Without the noise share | 2.59 | 1.97 | 1.88 | 2.64 | 2.31 | 1.33 | 5.47 |
+| As shipped | | 1.96 | 1.64 | 2.69 | 1.60 | 1.38 | 5.09 |
+| As shipped, with 7 instead of 4 | | 1.94 | 1.64 | 2.49 | 2.44 | 1.52 | 5.67 |
+
+The noise share was added after `test_rollback_continues_from_the_served_weights` failed on a quadratic with little noise, where a decay is only bias. A first estimate counted the signal in the updates' norms as noise, and still failed. That test passes by 1%, and did by 3% before: its first accepted candidate decides.
+
+## What gave no gain
+
+Compare only within a row.
+
+| Change | Cases | Before | After |
+|---|---|---|---|
+| Four covariance samples per version instead of one | 7 | 1.96 | 2.03 |
+| The same, with each factor whitened by the other, as in KL-Shampoo | 7 | 1.96 | 1.88 |
+| Whitening by variance^¼ or ^½ instead of ^⅜ | 7 | 1.96 | 1.96, 1.94 |
+| A variance per value, in synchronous SOAP | 4 | 3.00 | 3.04 |
+| An average over 20% of the age instead of 8% | 7 | 1.96 | 1.94 |
+| Momentum 0.85 instead of 0.7 | 7 | 1.96 | 1.84 |
+| Noise count 5 or 48 instead of 16 | 7 | 1.96 | 1.83, 2.02 |
+| Orthogonalizing only the singular values above the noise; seed 1 | 12 | 2.84 | 2.84 |
+| A secant control variate: each update minus the recent mean at its own base model | 8 | 2.65 | 2.55 |
+| The same, with a discount horizon of the whole age | 8 | 2.65 | 1.77 |
+| The slow correction only in flat directions, unless it is significant; seed 1 | 12 | 2.84 | 2.85 |
+| Longer steps in the subspace of the movement so far, of the weights, or of the recent movement | 8 | 2.42 | 2.19, 2.14, 2.16 |
+| 2.5 times the radius in the first block; 0.4 or 2 times in the last | 8 | 2.56 | 2.40; 2.44, 2.42 |
+| Smaller first steps: 30 lags added to the age | 8 | 2.56 | 2.31 |
+| Momentum before the orthogonalization too | 8 | 2.56 | 2.46 |
+| No slow loop where both lags are equal | 2 all-slow | 3.08 | 3.09 |
+| SOAP as FedBuff's server optimizer, two settings | 4 | 1.5 | 0.49, 0.43 |
+
+## Local Adam
+
+Seed 1, with the decay and the earlier rule against outward steps:
+
+| Change | `bearing` | `residual-independent` | `residual-radio_window` | `gated` |
+|---|---|---|---|---|
+| None | 3.3 | 1.24 | 0.97 | 2.3 |
+| Each update times √(its training loss / the mean loss) | 3.6 | 1.28 | 1.00 | 1.4 |
+| A third of the radius instead of that rule | 2.2 | 1.18 | 0.96 | 1.9 |
+| Half the radius instead, and the step divided by variance^0.3 | 3.3 | 1.27 | 1.08 | 1.7 |
+
+On seed 0, the loss weights took `bearing` from 1.3 to 4.5. They trust the devices' losses and cost `gated` 10 to 40%, so they were not shipped.
+
+## Wrong guesses
+
+- Soft orthogonalization looked like a gain of 30% on `factorization`. On seed 1 it was 3%.
+- The large first steps seemed to be the harm. Smaller ones lost 10%, and did not help `keyword`.
+- The first scoring gave a diverged run 1.0, and a run whose loss rose again 5.5. A miss now counts the whole run's length.
+- Scores that stop at the target hide a later rise, as on `bearing`. Confirm in the simulator.
+
+## Not built
+
+Selection of devices by speed, and local step counts. At 5% of the delay, which bounds what selection can give, the policy scored 1.7 on `residual`, 3.8 on `softmax` and 6.9 on `tokens`, against baselines with the whole delay. Selection cannot shorten the delay of data that only slow devices hold. A full multi-secant model was not built either, since the secant control variate gained nothing.
