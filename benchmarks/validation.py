@@ -1,7 +1,8 @@
 """What the gate costs and what it prevents, on the virtual clock.
 
-Each run prints one JSON line, and the last line is the summary. The gate was designed on seed 0 of
-the `scale` cases and on the property tests, so the default case sets are the held-out ones.
+Each run prints one JSON line, and the last line is the summary. The gate was designed on the
+property tests, the `development` cases and seven `scale` problems, so the defaults avoid those.
+The held-out `scale` problems are reserved for the policy.
 """
 
 import json
@@ -135,9 +136,11 @@ def measure_delay(case, seed, has_deadlines, assignments):
 
 @app.command("delay")
 def run_delay(
-    case_set: str = "scale_held_out",
-    cases: str = typer.Option("", help="A regular expression for the case names."),
-    seed: int = 11,
+    case_set: str = "scale",
+    cases: str = typer.Option(
+        "^(convolution|tokens|softmax)-", help="A regular expression for the case names."
+    ),
+    seed: int = 21,
     deadlines: bool = typer.Option(True, help="Whether the firmware supports deadlines."),
     assignments: list[str] = typer.Option([], "--set", help="A scenario's dotted.key=value."),  # noqa: B008
     process_count: int = 4,
@@ -163,7 +166,7 @@ def run_faults(
     case_set: str = "held_out",
     cases: str = typer.Option("", help="A regular expression for the case names."),
     faults: str = ",".join(_FAULTS),
-    seeds: str = "11,12",
+    seeds: str = "21,22",
     hours: float = 6.0,
     device_count: int = 300,
     process_count: int = 4,
