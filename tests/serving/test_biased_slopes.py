@@ -15,11 +15,11 @@ from tests.serving.test_probes import DEVICE_COUNT, ProbedFleet
 
 
 def create_arms(*, others_slope=0.0, cluster_loss=None, cluster_norms=(1.0, 1.0, 1.0)):
-    """A fifth of 30 devices per arm have a cosine of -0.8, and the others a deviation of 0.05."""
+    """A fifth of 60 devices per arm have a cosine of -0.8, and the others a deviation of 0.05."""
     generator, arms = np.random.default_rng(0), []
     for arm, cluster_norm in enumerate(cluster_norms):
         arms.append([])
-        for index in range(30):
+        for index in range(60):
             is_member = index % 5 == 0
             norm, cosine = (cluster_norm, -0.8) if is_member else (1.0, others_slope)
             observation = Observation(

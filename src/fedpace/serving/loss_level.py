@@ -12,7 +12,8 @@ from fedpace.serving.estimates import compute_mean, compute_quantile, compute_ta
 from fedpace.serving.state import LossLevel, ServingGate
 
 _RECENT_COUNT, _LATEST_COUNT = 256, 16
-_DIVERGED_RATIO, _RUNAWAY_RATIO = 4.0, 100.0
+# A lower second ratio would cancel every trial of harmful training before it has a result.
+_DIVERGED_RATIO, _RUNAWAY_RATIO = 4.0, 1e4
 _MAX_DELAY_SHARE = 1 / 4  # Of the time since the first device appeared.
 # The level averages this share of the losses so far, within these limits.
 _WINDOW_SHARE, _MIN_WINDOW_COUNT, _MAX_WINDOW_COUNT = 1 / 10, 64, 4096

@@ -21,6 +21,7 @@ from fedpace.serving.estimates import (
 )
 from fedpace.serving.loss_level import compute_fleet_loss, has_data_changed, has_level_risen
 from fedpace.serving.review import (
+    ABSENCE_RATIO,
     MAX_GROWTH_RATIO,
     MAX_LOSS_EXCESS,
     PROMISING_NORMAL_VALUE,
@@ -176,11 +177,14 @@ class ProbeReviewer(Reviewer):
     def _are_slopes_plausible(self) -> bool:
         """Return whether unconfirmed slopes may decide, because the loss level would refute them.
 
-        It cannot if a minority holds the loss, or if running statistics change the predictions.
+        It cannot if a minority holds the loss, if running statistics change the predictions, or
+        before the devices that check in rarely have appeared.
         """
         gate = self._gate
+        age_seconds = self._now_seconds - (gate.first_device_seconds or 0.0)
         return (
             gate.loss_level.lowest is not None
+            and age_seconds > ABSENCE_RATIO * self._settings.report_timeout_seconds
             and not (self._has_risen or self._has_statistics or gate.has_found_harm)
             and compute_tail_ratio([loss for _, loss in gate.recent_losses]) < _MAX_PLAUSIBLE_TAIL
         )
