@@ -162,6 +162,7 @@ Limits:
 | `log/etcd/voter_changes.py` | Steps 1 to 5, each a compare-and-set. The rules' names are in its comments |
 | `log/etcd/roster_tracker.py` | Finding the newest roster, and the three rules of a cold start that concern it |
 | `log/etcd/supervisor.py` | Runs on every node. A spare's member is `waiting`, and joins on an invitation |
+| `log/etcd/candidacy.py` | When a stopped node joins |
 | `server/redundancy/voter_planner.py`, `voter_manager.py` | Whom to remove and to invite, and the observations for that |
 | `ledger/voters.py` | `VoterRecord`, which tells placement, the publisher and the failure domains who votes |
 
@@ -201,6 +202,10 @@ Limits:
 
 The vote stays reserved for `rebuild_after_seconds`, as the node's copies do, because models and seals are
 placed on the voters, and a restart should move neither.
+
+**Distant sites.** At 80 ms, moving a vote back once left two voters for 26 s. The removed voter rejoined before
+the roster had dropped it, and three nodes were invited within 10 s and removed each other's learners. A member
+that was removed by another node now waits 15 s, and nobody is invited while the last invited node is joining.
 
 **Flapping.** A node must answer without a gap for 0.5 s, times four for each of its removals in the last day.
 A removal after a refused connection does not count. A link that fails every five minutes gets its vote back four

@@ -222,7 +222,7 @@ async def test_two_members_that_cannot_commit_are_restarted_if_third_answers(
         stop_member=stop_member,
         request_barrier=request_barrier,
     )
-    task = asyncio.create_task(ColdStartCoordinator(client, new_cluster.gateway, AsyncMock()).run())
+    task = asyncio.create_task(ColdStartCoordinator(client, AsyncMock()).run())
     await wait_until_async(lambda: events.count("read") > 7)
     task.cancel()
     assert events[:7] == ["read"] * 6 + ["stop" if status_count == 3 else "read"]

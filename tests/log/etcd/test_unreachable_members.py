@@ -27,18 +27,13 @@ from tests.support.waiting import poll_until, wait_until_async
 class WaitingCoordinator(GateClient):
     """The client of node1, whose own member is stopped. It only records stop commands."""
 
-    def __init__(self, voters, peer_client, has_barrier_call):
+    def __init__(self, voters, peer_client):
         super().__init__("node1", voters, peer_client, {STATUS_CALL: self.handle_status})
-        self.has_barrier_call, self.poll_count, self.stopped_names = has_barrier_call, 0, []
+        self.poll_count, self.stopped_names = 0, []
 
     async def handle_status(self, _):
         self.poll_count += 1
         return msgspec.msgpack.encode(SupervisorStatus("waiting", "", ""))
-
-    async def request_barrier(self, name):
-        if not self.has_barrier_call:
-            raise UnavailableError("no such handler")
-        return await super().request_barrier(name)
 
     async def stop_member(self, name):
         self.stopped_names.append(name)
@@ -70,8 +65,7 @@ async def test_etcd_of_a_rejoining_voter_is_not_awaited():
     assert await asyncio.wait_for(monitor.list_unreachable_voters(3600), 60) == []
 
 
-@pytest.mark.parametrize("has_barrier_call", [True, False])
-async def test_unreachable_client_ports_cause_no_cold_start(cluster: EtcdCluster, has_barrier_call):
+async def test_unreachable_client_ports_cause_no_cold_start(cluster: EtcdCluster):
     cluster.kill_nodes("node1")
     await cluster.append_records(1)
     closed_port = cluster.voters["node1"].etcd_client_port
@@ -80,8 +74,8 @@ async def test_unreachable_client_ports_cause_no_cold_start(cluster: EtcdCluster
         for voter in cluster.voters.values()
     ]
     peer_client = PeerClient(cluster.tls)
-    client = WaitingCoordinator(voters, peer_client, has_barrier_call)
-    task = asyncio.create_task(ColdStartCoordinator(client, cluster.gateway, AsyncMock()).run())
+    client = WaitingCoordinator(voters, peer_client)
+    task = asyncio.create_task(ColdStartCoordinator(client, AsyncMock()).run())
     try:
         await wait_until_async(lambda: client.stopped_names or client.poll_count > 8)
     finally:

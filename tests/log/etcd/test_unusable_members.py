@@ -113,7 +113,7 @@ async def test_hung_verification_is_awaited_only_if_it_may_be_needed(
     )
     monkeypatch.setattr(cold_start, "POLL_SECONDS", 0)
     monkeypatch.setattr(cold_start, "time", SimpleNamespace(monotonic=itertools.count().__next__))
-    coordinator = cold_start.ColdStartCoordinator(client, None, AsyncMock())
+    coordinator = cold_start.ColdStartCoordinator(client, AsyncMock())
     verified = await coordinator._verify_members(reports, needs_all=needs_all)
     assert [item.is_verified for item in verified.values()] == [
         expected_result,

@@ -25,11 +25,11 @@ import msgspec
 import structlog
 
 from fedpace.errors import UnavailableError
-from fedpace.log.etcd import keyspace, log_transfer, recovery_plan
+from fedpace.log.etcd import log_transfer, recovery_plan
 from fedpace.log.etcd.gate_client import GateClient
 from fedpace.log.etcd.gate_messages import Command, StartCommand, StopReport, SupervisorStatus
-from fedpace.log.etcd.gateway import Gateway, get_peer_url
-from fedpace.log.etcd.membership import EtcdMember, list_members, map_peer_urls, read_member_status
+from fedpace.log.etcd.gateway import get_peer_url
+from fedpace.log.etcd.membership import EtcdMember, map_peer_urls
 from fedpace.log.etcd.process import InitialCluster
 from fedpace.log.etcd.roster_tracker import RosterTracker
 from fedpace.runtime.failpoints import reach_failpoint
@@ -48,10 +48,9 @@ _VERIFICATION_MARGIN_SECONDS = 3.0
 class ColdStartCoordinator:
     """Cancel `run` when the roster changes."""
 
-    def __init__(self, client: GateClient, gateway: Gateway, rosters: RosterTracker) -> None:
+    def __init__(self, client: GateClient, rosters: RosterTracker) -> None:
         self._client = client
         self._rosters = rosters
-        self._gateway = gateway
         # Why the last attempt failed, until etcd runs again.
         self.failure = ""
         # The members whose data differed, until etcd runs again.
@@ -95,12 +94,6 @@ class ColdStartCoordinator:
         """Return whether the member is known not to commit. Being unreachable is no evidence."""
         with contextlib.suppress(UnavailableError):
             return not await self._client.request_barrier(name)
-        # An earlier release lacks that call. Its member must answer this node, yet not commit.
-        voter = self._client.voters[name]
-        with contextlib.suppress(UnavailableError):
-            if not await keyspace.select_committing_voters(self._gateway, [voter]):
-                await read_member_status(self._gateway, voter)
-                return True
         return False
 
     async def _start_cluster(self, attempt_count: int) -> None:
@@ -231,10 +224,8 @@ class ColdStartCoordinator:
         await self._client.start_member(name, command)
         while not (await self._read_started_status(name)).has_replayed_log:
             await asyncio.sleep(POLL_SECONDS / 2)
-        # This node may be unable to reach the member's ports. An earlier release lacks the call.
-        with contextlib.suppress(UnavailableError):
-            return await self._client.list_members(name)
-        return await list_members(self._gateway, self._client.voters[name])
+        # This node may be unable to reach the member's ports.
+        return await self._client.list_members(name)
 
     async def _wait_until_running(self, names: list[str]) -> None:
         while not all([(await self._read_started_status(name)).is_running for name in names]):

@@ -90,15 +90,15 @@ class GateClient:
         return causes
 
     async def request_barrier(self, name: str) -> bool:
-        """Return whether the voter's own member commits a barrier. Releases before 0.3 raise."""
+        """Return whether the voter's own member commits a barrier."""
         return await self._call_voter(name, BARRIER_CALL, None, bool, _BARRIER_TIMEOUT_SECONDS)
 
     async def list_members(self, name: str) -> list[EtcdMember]:
-        """Return the member list of the voter's own member. Releases before 0.3 raise."""
+        """Return the member list of the voter's own member."""
         return await self._call_voter(name, MEMBERS_CALL, None, list[EtcdMember])
 
     async def list_reachable_names(self, name: str) -> list[str]:
-        """Return the other voters that the voter reaches. Releases before 0.3 raise."""
+        """Return the other voters that the voter reaches."""
         return await self._call_voter(
             name, REACHABLE_CALL, None, list[str], _BARRIER_TIMEOUT_SECONDS
         )

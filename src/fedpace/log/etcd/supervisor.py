@@ -14,7 +14,6 @@ At most one activity owns the member at a time. It ends with etcd stopped and th
 import asyncio
 import contextlib
 import secrets
-import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
 from functools import partial
 from pathlib import Path
@@ -24,8 +23,9 @@ import structlog
 from yarl import URL
 
 from fedpace.errors import FedpaceError, UnavailableError
-from fedpace.ledger.records import VOTER_COUNT, Member
+from fedpace.ledger.records import Member
 from fedpace.log.etcd import keyspace, membership, wal
+from fedpace.log.etcd.candidacy import Candidacy
 from fedpace.log.etcd.catch_up import CatchUp
 from fedpace.log.etcd.cold_member import ColdMember
 from fedpace.log.etcd.cold_start import POLL_SECONDS, ColdStartCoordinator
@@ -61,10 +61,10 @@ from fedpace.log.etcd.process import (
     resolve_listen_address,
 )
 from fedpace.log.etcd.raft_log import LogTail
-from fedpace.log.etcd.roster import Roster, VoterState
+from fedpace.log.etcd.roster import Roster
 from fedpace.log.etcd.roster_tracker import RosterTracker
 from fedpace.log.etcd.threads import run_to_completion
-from fedpace.log.etcd.voter_changes import Membership, VoterChanges
+from fedpace.log.etcd.voter_changes import VoterChanges
 from fedpace.transport.peers import PeerClient, PeerHandler, PeerServer
 from fedpace.transport.tls import TlsFiles
 
@@ -81,9 +81,6 @@ _MAX_TAIL_BYTES = 8 << 20
 # How often a node reads the roster unasked. Spare nodes are many, and the ledger tells them too.
 _VOTER_READ_INTERVAL_SECONDS, _SPARE_READ_INTERVAL_SECONDS = 2.0, 60.0
 _SEARCH_INTERVAL_SECONDS, _SPARE_POLL_SECONDS = 1.0, 0.5
-_INVITATION_SECONDS = 10.0
-# A member that another node has removed leaves that node this long to change the roster too.
-_REMOVAL_SECONDS = 15.0
 _BEFORE_STOP_TIMEOUT_SECONDS = 12.0  # With the drain, below the node's deadline for a shutdown.
 
 
@@ -147,17 +144,15 @@ class EtcdSupervisor:
         self._catch_up = CatchUp(self._member, self._gateway, self.changes, self._restart_timeout)
         self._cold_member = ColdMember(self._member, self._gateway, self.client)
         self._health = HealthMonitor(self._member, self._gateway, self.client)
-        self._coordinator = ColdStartCoordinator(self.client, self._gateway, self.rosters)
+        self._coordinator = ColdStartCoordinator(self.client, self.rosters)
         self._coordinator_task: asyncio.Task[None] | None = None
         # Runs at a shutdown, while the member still votes.
         self.before_stop: Callable[[], Awaitable[None]] = _do_nothing
-        self._read_request, self._invitation = asyncio.Event(), asyncio.Event()
-        self._invitation_end_time = self._removal_end_time = 0.0
-        # A voter that was removed while its node was down returns without an invitation, once.
-        self._may_return = True
-        self._reported_failure = ""
+        self._read_request = asyncio.Event()
+        self._candidacy = Candidacy(
+            own_member, self._gateway, self.client, self.rosters, self.changes
+        )
         self._phase: Phase = "waiting"
-        self._reason = "the node is starting"
         self._nonce = secrets.token_hex(16)
         self._failure_count = 0
         self._start_timeout_seconds = _START_TIMEOUT_SECONDS
@@ -184,13 +179,15 @@ class EtcdSupervisor:
 
     def get_status(self) -> SupervisorStatus:
         process = self._member.process
-        failure = self._coordinator.failure if self._coordinator_task else self._reported_failure
+        failure, reason = self._candidacy.cold_start_failure, self._candidacy.reason
+        if self._coordinator_task is not None:
+            failure = self._coordinator.failure
         if self._phase == "waiting" and not self.is_in_roster:
             failure = f"this node waits to be invited by {' and '.join(self.client.voters)}"
         return SupervisorStatus(
             phase=self._phase,
-            reason="" if self._phase == "running" else failure or self._reason,
-            member_reason=self._reason,
+            reason="" if self._phase == "running" else failure or reason,
+            member_reason=reason,
             cold_start_failure=failure,
             nonce=self._nonce,
             has_replayed_log=self._member.has_replayed_log,
@@ -289,7 +286,7 @@ class EtcdSupervisor:
         """
         stored, names = self.rosters.stored, self.rosters.newest.voter_names
         is_committing = self._phase == "running" and not self._health.has_failed_check
-        if is_committing and stored is not None and set(stored.voter_names).isdisjoint(names):
+        if is_committing and stored and {self._node_name, *stored.voter_names}.isdisjoint(names):
             raise FedpaceError(
                 f"the voters are {names}, but this node voted with {stored.voter_names}. If two of "
                 "those had old disks, they formed a second cluster, whose acknowledgements are "
@@ -321,62 +318,24 @@ class EtcdSupervisor:
                 await self.transfer_leadership(names)
 
     async def _join_when_possible(self) -> None:
+        candidacy = self._candidacy
         while True:
             nonce = self._nonce
-            if self._phase == "waiting" and (current := await self._read_quorum_of_others()):
+            if self._phase == "waiting" and (current := await candidacy.read_quorum_of_others()):
                 async with self._lock:
                     if nonce == self._nonce:
-                        self._may_return = False
-                        self._invitation_end_time = self._removal_end_time = 0.0
+                        candidacy.record_start()
                         others = self.client.get_other_voters()
                         rejoin = partial(self._catch_up.rejoin_cluster, current, others)
                         self._start_activity("joining", partial(self._run_member, rejoin))
             if self._activity is not None:
                 await asyncio.wait([self._activity])
-            if self._may_vote(self.changes.state):
+            if candidacy.may_vote():
                 await asyncio.sleep(
                     min(_MAX_RETRY_SECONDS, POLL_SECONDS * (1 + self._failure_count**2))
                 )
             else:
-                await _wait_for_event(self._invitation, _SPARE_POLL_SECONDS)
-
-    def _may_vote(self, state: VoterState | None) -> bool:
-        if self.is_in_roster or state is None or len(self.client.voters) == VOTER_COUNT:
-            return self.is_in_roster
-        is_former_voter = state.former_voter and state.former_voter.name == self._node_name
-        is_invited = time.monotonic() < self._invitation_end_time
-        return is_invited or bool(is_former_voter and self._may_return)
-
-    async def _read_quorum_of_others(self) -> Membership | None:
-        """Return the membership if this node may vote, and two others commit without it."""
-        if not self._may_vote(self.changes.state):
-            return None
-        statuses = await self.client.read_statuses()
-        coordinator_status = statuses.get(min(self.client.voters))
-        self._reported_failure = coordinator_status.cold_start_failure if coordinator_status else ""
-        others = self.client.get_other_voters()
-        # A supervisor that does not answer may be paused while its member works.
-        if len(others) == VOTER_COUNT - 1 and all(
-            statuses[other.name].is_running for other in others if other.name in statuses
-        ):
-            with contextlib.suppress(UnavailableError):
-                await keyspace.commit_barrier(self._gateway, others[0])
-                current = await self.changes.finish_change()
-                is_removed = self.is_in_roster and not current.is_voting(self._member.voter)
-                if is_removed and current.state and time.monotonic() < self._removal_end_time:
-                    return None
-                is_unchanged = others == self.client.get_other_voters()
-                return current if is_unchanged and self._may_vote(current.state) else None
-        if absent_names := sorted(other.name for other in others if other.name not in statuses):
-            reason = f"etcd has no quorum, and a cold start needs {' and '.join(absent_names)}"
-            reason += f" ({self.client.describe_status_failures(absent_names)})"
-            if reason != self._reason:
-                self._reason = reason
-                _logger.info("etcd is waiting", reason=reason)
-        epoch = self.rosters.newest.epoch
-        if absent_names or any(status.roster_epoch > epoch for status in statuses.values()):
-            await self.rosters.search_roster()
-        return None
+                await _wait_for_event(candidacy.invitation, _SPARE_POLL_SECONDS)
 
     def _start_activity(self, phase: Phase, activity: Callable[[], Awaitable[None]]) -> None:
         task_group = self._get_task_group()
@@ -390,7 +349,7 @@ class EtcdSupervisor:
         except (FedpaceError, OSError) as error:
             self._failure_count += 1
             if self._phase == "running":
-                self._removal_end_time = time.monotonic() + _REMOVAL_SECONDS
+                self._candidacy.record_exit()
             _logger.warning("etcd has stopped", phase=self._phase, reason=str(error))
             await self._member.stop()
             self._set_phase("waiting", str(error))
@@ -401,7 +360,7 @@ class EtcdSupervisor:
         read_roster = partial(self.changes.read_membership, self._member.voter)
         store_roster = partial(self._member.retry_until_exit, read_roster)
         await self._run_with_timeout(store_roster, "etcd's roster was not readable in time")
-        self._may_return = False
+        self._candidacy.record_start()
         self._read_request.set()
         while True:
             self._phase, self._failure_count = "running", 0
@@ -458,7 +417,7 @@ class EtcdSupervisor:
         self._set_phase("waiting", reason)
 
     def _set_phase(self, phase: Phase, reason: str) -> None:
-        self._phase, self._reason, self._nonce = phase, reason, secrets.token_hex(16)
+        self._phase, self._candidacy.reason, self._nonce = phase, reason, secrets.token_hex(16)
 
     def _get_task_group(self) -> asyncio.TaskGroup:
         if self._task_group is None:
@@ -490,8 +449,7 @@ class EtcdSupervisor:
             raise UnavailableError(f"{self._member.directory.root} has no free space for etcd")
         await self.changes.read_membership()
         if not msgspec.msgpack.decode(body, type=bool):
-            self._invitation_end_time = time.monotonic() + _INVITATION_SECONDS
-            self._invitation.set()
+            self._candidacy.accept_invitation()
         return b""
 
     async def _handle_stop(self, _: bytes) -> bytes:

@@ -193,6 +193,8 @@ class VoterChanges:
         if (state := current.state) is not None:
             if state.change != Change("promotion", member_id):
                 raise UnavailableError(f"the promotion of member_id={member_id:x} is not recorded")
+            if self._rosters.stored != state.roster:
+                raise UnavailableError(f"this node has not stored epoch={state.roster.epoch}")
             if not state.is_roster_stored:  # STORE_BEFORE_PROMOTION
                 await self._require_stored_roster(state.roster, pair)
                 await self._announce_roster(state.roster)
