@@ -38,6 +38,7 @@ class CatchUp:
         self._changes = changes
         # The last rejoin did not get a usable database, so the next one asks the other member.
         self._is_leader_suspect = False
+        self._leader_name = ""  # In the last rejoin.
         # While joining: the member belongs to the quorum, and has not failed a comparison.
         self.is_voting = False
 
@@ -58,6 +59,8 @@ class CatchUp:
             process = self._member.process
             self._is_leader_suspect = process is not None and process.has_data_failure()
             raise
+        finally:
+            self._changes.avoid_voter(self._leader_name if self._is_leader_suspect else "")
 
     async def receive_snapshot(self, others: list[Member]) -> None:
         """Catch up without the client port, and open it once another member has the same data.
@@ -128,9 +131,11 @@ class CatchUp:
         # The learner will get the leader's database. If that is damaged, this member's is needed.
         # The follower's hash is no evidence: it may have received the same database.
         leader = await membership.find_leader(gateway, others)
+        self._leader_name = leader.name
         await keyspace.commit_barrier(gateway, leader)
         await verify_records(gateway, leader)
         settled = await self._changes.isolate_pair(current, others)
+        reach_failpoint("gate.after_remove")
         member_id = await self._changes.add_learner(settled, voter, others)
         reach_failpoint("gate.after_add")
         # etcd compares its `--initial-cluster` with the list of either peer.

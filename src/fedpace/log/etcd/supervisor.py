@@ -252,7 +252,7 @@ class EtcdSupervisor:
     def _follow_voters(self) -> None:
         voters = self.rosters.list_voters()
         self.client.voters = {voter.name: voter for voter in voters}
-        self.changes.failover.set_voters(voters)
+        self.changes.follow_voters()
         spare_count = 0 if self.is_in_roster else len(self.rosters.newest.spares)
         self.changes.failover.interval_factor = max(spare_count, 1)
         self._on_voters_change(voters)

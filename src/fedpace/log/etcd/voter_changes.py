@@ -61,6 +61,16 @@ class VoterChanges:
         self.failover = Failover(gateway, rosters.list_voters(), client.node_name)
         self.state: VoterState | None = None  # As last read.
         self._read_lock = asyncio.Lock()
+        self._avoided_name = ""
+
+    def follow_voters(self) -> None:
+        voters = self._rosters.list_voters()
+        self.failover.set_voters([voter for voter in voters if voter.name != self._avoided_name])
+
+    def avoid_voter(self, name: str) -> None:
+        """Read nothing from a member that may be damaged: a read could crash it. "" ends that."""
+        self._avoided_name = name
+        self.follow_voters()
 
     async def read_membership(self, source: Member | None = None) -> Membership:
         """Read after a barrier, and store the roster in this node's file (STORE_AFTER_BARRIER).
@@ -233,7 +243,6 @@ class VoterChanges:
             if any(item.id == member.id for item in (await self.read_membership()).members):
                 raise
         _logger.info("removed an etcd member", name=member.name, member_id=f"{member.id:x}")
-        reach_failpoint("gate.after_remove")
 
     async def _write_state(self, state: VoterState, **fields: Any) -> VoterState:
         successor = msgspec.structs.replace(state, revision=state.revision + 1, **fields)
