@@ -189,7 +189,8 @@ Limits:
   cannot know. A reader that finds such a voter stores nothing, and first adds it to the roster again. This is
   outside the model. It needs an unusable voter, which is already the one fault.
 - **A voter reads the roster from its own member.** Reading through any member crashed etcd in two tests whose
-  leader has a damaged database, and adds probes to an outage.
+  leader has a damaged database, and adds probes to an outage. For the same reason, a rejoin that has received
+  damaged data reads nothing more from its sender.
 
 ### Timeouts
 
@@ -238,7 +239,11 @@ On three cores of a machine with a load average of 40, under light traffic in ne
 | Seven nodes lose a voter, and 90 s later a second | Stops for good | A spare votes after 34 to 38 s |
 | Both other voters restart, 10 s after the third was lost | Stops for good | No acknowledgement for 10.6 s, the restart included |
 
-The second took 30 to 36 s at first: each start asked the removed voter for its clock twice, with a timeout of 10 s.
+A check by another model on separate machines (three sites 80 ms apart, power losses, 97,870 acknowledgements) found
+no violation. The vote was restored 47 to 53 s after each of seven single losses, and after 70 to 73 s when all
+machines lost power during the change.
+
+The restart took 30 to 36 s at first: each start asked the removed voter for its clock twice, with a timeout of 10 s.
 
 ### Limits
 
@@ -250,6 +255,8 @@ The second took 30 to 36 s at first: each start asked the removed voter for its 
   nodes for a cold start would close that, but would stop a cluster whose spares are down, without any faulty disk.
 - A node that dies between entering the roster and its removal blocks a restart of the other two for those
   seconds, as any voter does.
+- `/ready` follows the ledger's list, so a spare fails it for 3 to 5 s of its promotion, and a voter whose vote
+  moves to another site for about 14 s, although both serve.
 - Changes are writes, so none is possible during a `NOSPACE` alarm.
 
 ## Related findings
