@@ -4,7 +4,7 @@
 
 With 20,000 to 120,000 devices, `fedpace-3` ran at about 0.8 times the speed of tuned FedBuff, and ended at up to 1.7 times its loss. A prototype with a fast and a slow loop reached 2.2 times on unseen tasks. It kept about 150 model-sized vectors, was not bit-exact, and failed with local Adam on a pretrained classifier.
 
-`policy/two_loop/` is that design as a product. **It is not the default yet**; see the last section.
+`policy/two_loop/` is that design as a product. It is the default, `fedpace-4`. The sections up to "Becoming the default" describe an earlier build.
 
 ## Method
 
@@ -81,19 +81,60 @@ These are served models behind the gate, with validating devices, on seed 1, aga
 
 On `bearing`, the served loss stayed at 0.563 from hour 4 on; whether the gate or the candidates stalled was not examined. The rule against growth now spares the plain step, and was not rerun for four hours since. The further tuning lowered that baseline's held loss from 0.58 to 0.51, and `appliance`'s from 0.39 to 0.29. Fleets that report nothing, deadlines, and `fedpace-3` on this suite were not measured.
 
-## What blocks the default
+## Becoming the default
 
-`experiments/two_loop_default.patch` switches the name `fedpace-4`. With it:
+Running the property tests, and `fedpace-3`'s own behavioural tests, under the new class found these faults.
 
-| Test in `tests/policy/properties` | State |
-|---|---|
-| `test_rollback_continues_from_the_served_weights`, ungated | One case takes 86 ticks, and the limit is 85. A rollback discards the momentum |
-| The same, gated | The gate's first trial after a rollback takes 90 probes, or about 300 ticks. That broke the test's earlier slack of 154. The slack and the gate have changed since, and the case was not rerun |
-| `test_group_behind_a_periodic_gateway_is_learned[2]` | It passed on one of the last two builds. The gate refused three candidates in a row on an earlier one. It is now an expected failure under the default too |
-| `test_upgrade_keeps_the_served_model_and_improves_it` | The first steps raised a converged candidate's loss about 15 times, and the gate then needs a long trial. A smaller first step was added last, and this test was not confirmed with it |
+| Symptom | Cause | Fix |
+|---|---|---|
+| A frozen tensor's weight decay was amplified 10 times, and a sensitive tensor left its optimum | The trajectory's 8-bit rows spanned tensors, so one tensor's rounding errors became another's base offsets | Rows end with their tensor |
+| A healthy quadratic diverged after restarts had lowered the radius | The transport's trust term grew as the learning rate fell | Removed, see below |
+| Divergence if every job was partial | 1 / √`work_fraction` scaled a job beyond the stability limit | The scaling is relative to the median job |
+| Faulty firmware stopped training for good | The model diverged until every upload exceeded `max_update_norm`, so no step ran | After a worse trial, a tenfold growth of the updates restarts training |
+| A burst lowered the job rate | Its delays became the round trip | Late updates count once they have kept arriving |
+| On a real cluster at 20 times real time, 250 honest updates were refused as non-finite or too large | Probably the wait for the fleet's launch, which counted as version 0's age, so the newest jobs looked slow | That wait is discarded. With a late launch in the simulator, refusals went from 698 and 1,056 to 0, and the served loss from 0.06 to 0.02 |
 
-The last complete run of those tests was three builds earlier. The tutorial, the documented examples and the server's tests have not completed with the patch.
+Simulations had missed the last one because their fleets start at time 0. My first guess, too large a first radius, did not reproduce it.
+
+### Local Adam again
+
+The two-hour score had hidden a wrong result. On `bearing`, the candidates' loss over the hours was:
+
+| Variant | Lowest | At 4.5 h | At 5.5 h |
+|---|---|---|---|
+| No outward step (the earlier rule) | 0.59 | 0.70 | 0.79 |
+| No rule | 0.65 | 0.91 | 0.95 |
+| No outward step, the plain one included | 0.57 | 0.66 | |
+| A hard cap on each block's norm | 0.56 | 0.57 | |
+| With the decay: the earlier rule | 0.58 | 0.69 | |
+| With the decay: radius · s², s = kurtosis / 3 | 0.53 | 0.55 | |
+| The same, and the plain step · s² | 0.51 | 0.52 | |
+| **The same, but the plain step · s** (another job stream) | 0.53 | 0.54 | 0.54 |
+
+The norm grew fourfold despite the earlier rule. The plain step · s² left `embedding-4` 5% above plain FedBuff, so it has s. The loss still creeps up, to 0.557 at 6.5 h, and the tuned baseline holds 0.51. The smaller radius costs speed where Adam's bias is harmless: `mlp-4` fell from 2.7 to 1.5. It ended `mlp-2`'s late rise, from 1.68 to 0.88 times plain FedBuff's loss. Scaling each update by the root of its loss is a promising alternative that was not built.
+
+### Ablations
+
+These are of the build before the decay. Scale: the two-hour screening score on eight cases, seed 0. Small: the speed-up on ten development cases without the gate, seed 1. `bearing` alone moves the first by 5%.
+
+| Change | Scale | Small | Result |
+|---|---|---|---|
+| None | 2.13 | 1.02 | |
+| No trust term, no soft choice of the window, no interpolated job ages, one discount | 1.98; 2.06 against 2.08 without `bearing` | 1.03 | The first three were dropped. The second discount only acts on bursts |
+| From there: no warm-up | 1.67 | 0.54 | Kept |
+| No fading of the gain's prior, and a fast decay of the variance floor | 2.02 | 0.76 | Kept; not separated |
+| No rule against growth | 2.07 | 1.08 | Replaced |
+| 8 trajectory segments instead of 12, in two builds | 1.91, 1.68 | 0.92 | 12 kept: `autoencoder` fell from 3.3 to 1.2 in one |
+| A plain step of 0.7 · √mass instead of mass / 4, with the Adam rule | 2.14 against 2.21 | | Not taken: `residual` fell from 1.02 to 0.82 |
+| From the first build: a prior stiffness of 1 instead of 0.5 | | 1.31 against 1.20 on 11 cases | Taken |
+| From the first build: the correction fades where the recent lag exceeds the slow one | | 1.03 against 1.13 on 15 cases | Not taken. It helped most cases, and broke two with local Adam |
+
+The job rate, the deadline, the participation weight and the drift rule were not ablated. The package still has 113 named constants, of which 26 are the pace's and about 30 are indexes, buffer sizes and numerical guards. **The goal of 20 is missed.**
+
+### Small fleets
+
+`recurrent-4`, with 20 devices, ended 14 hours at 0.85 to 0.98 times plain FedBuff's loss on four seeds behind the gate. Without the gate, one of them overfitted to 1.05. No change was made for it. The gate's probes mattered more than the policy: 15 small cases scored 1.13 without the gate and 0.46 with the gate of that time, against 0.82 for release 0.3.0.
 
 ## Not built
 
-Multi-secant models, device selection by speed, local step counts, and a radius that is chosen by experiment. The package has about 100 named constants, of which about a third belong to the pace, the job rate and the deadline; the goal was 20.
+Multi-secant models, device selection by speed, local step counts, a radius that is chosen by experiment, and a curvature fit across versions for fleets in lockstep.

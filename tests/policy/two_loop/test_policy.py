@@ -39,6 +39,16 @@ def test_burst_of_old_updates_barely_moves_the_model():
     assert errors.max() ** 2 + 0.04 < 1.01 * (error**2 + 0.04)
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it counts as a gateway's batch")
+def test_burst_with_an_admitted_delay_does_not_undo_a_drift():
+    fleet = create_cold_fleet(name=NAME)
+    fleet.train(260, **DEVICES)
+    fleet.optimum = fleet.optimum + 0.3 * create_random_weights(5)
+    error = fleet.train(140, **DEVICES)[1, -1]
+    fleet.train(3, np.full(5000, 150), **DEVICES)
+    assert fleet.train(100, **DEVICES)[1].max() ** 2 + 0.04 < 1.01 * (error**2 + 0.04)
+
+
 @pytest.mark.parametrize("version_count", [0, 100])
 def test_weight_never_increases_with_staleness(version_count):
     fleet = create_cold_fleet(name=NAME)
