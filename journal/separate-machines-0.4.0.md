@@ -60,3 +60,81 @@ Local scenarios kill processes but keep their page cache, slow a disk only by de
 1. Are voters replaced within 90 s, with no loss and no second cluster, when machines in three sites lose power and their unsynced writes, also in the middle of a change? Three successive losses need six nodes and a recorder.
 2. If the block device of etcd's leader or of the publisher is capped, does the others' p99 return to twice its usual value within 10 s? This needs three nodes with their own disks, and a recorder.
 3. Does `fedpace-4` lower the served loss with 1,000 device processes while a node dies, and does another machine replay it bit for bit? This needs three nodes and a load machine.
+
+The machines were like those above, with 2 to 13% steal time on the recorders. Each row below is one run. Every history has final receipts, an export, and a replay on the recorder's machine. No node's log had a traceback, a secret or a report of corruption.
+
+### Voters
+
+Six nodes ran in the domains a, b, c, a, b, c, 80 ms apart, under 120 sessions/s. An operator promoted, aborted and relabelled throughout, and never touched the voters. `tests.faults.external` has no option for releases, pins, or guarantees 34, 36 and 37, so a wrapper added the suite's own operators and checks. It excused an outage only from a deliberate loss of the quorum until two nodes served.
+
+| Run | Faults | Acknowledged | Versions replayed | Violations |
+|---|---|---|---|---|
+| 1, `d51f50b` | 19 | 97,870 | 982 | Guarantee 12 |
+| 2, `af5fa81d` | 7 | 45,531 | 441 | Guarantee 26 |
+
+Neither lost an update or formed a second cluster. Guarantees 1 to 11, 13, 15, 16, 20, 29, 30, 37 and 38 held in both, 14 and 34 in the first, and 36 in the second. After six losses, all 51,169 payloads were on the disks of the three remaining nodes.
+
+| Fault | Result |
+|---|---|
+| Three voters lose power in turn, twice (run 1). One loss was silent | Three voters again after 47 to 53 s |
+| The same, all silent (run 2) | 56 to 60 s |
+| One of two voters gets SIGTERM 3 s after the third died; later one loses power | A cold start without the dead voter, and service after 17 and 11 s |
+| A voter's site is cut off for 70 s | The vote moved after 49 s, and returned to that site 50 s after the healing |
+| Three former voters return together, all with old disks; later three with empty ones | Ready after 12 and 7 s |
+| Three former voters return, one with an old disk, and reach only each other for 40 s | None became ready until the healing, and all within 6 s of it |
+| Every node loses power as soon as a roster with a new learner, or without the dead voter, is stored. The dead voter stays off. Three times | Service after 14 to 15 s; three voters 70 to 75 s after the first loss |
+| Every node loses power 6.7 s after a voter, and all return | Service after 14 s |
+
+Several losses came before `under_replicated` had ended, which is outside the manual's limit of one at a time. The disks still had their data then.
+
+**Guarantee 12: a rebuild delays downloads of old versions.** The three empty nodes were ready while they still rebuilt about 8,000 extents each, for minutes. In the first minute, 14 of 108 downloads of old versions from them exceeded the timeout of 3 s, and none of 116 from the others. Outside the faults, 10 of 722 inference downloads failed, against a limit of 1%. The likely cause, from the code only: repair and requests queue on one semaphore per source, and a queued read is not hedged.
+
+**Guarantee 26: the client's failover time doubles at each dead node.** With three silent nodes that were adjacent in the list of URLs, 42 check-ins took 16 to 30 s, against a deadline of 16 s. The client waits and then probes for `failover_seconds`, and doubles that at each change of node: 4 + 8 + 16 s. Run 1 missed it because all but one of its dead hosts refused connections.
+
+A promoted spare also fails `/ready` for 3 to 5 s, and the voter that was demoted after the site's return for 14 s. Both kept acknowledging uploads.
+
+### Slow disks
+
+Three nodes served 200 sessions/s (`d51f50b`), and one block device at a time was capped for 40 to 45 s. Guarantee 36 held each time. All 80,159 acknowledged updates were resolved, and 446 versions replayed. The check of 26 failed for lack of evidence, because no upload of the client needed a retry.
+
+| Capped node | Operations/s | The others' p99 before, ms | From 10 s on, ms |
+|---|---|---|---|
+| Publisher | 20 | 219 | 193 |
+| etcd's leader | 100 | 260 | 176 |
+| Both | 400 | 160 | 193 |
+| Both | 20 | 162 | 264 |
+| Both; it was never reported as slow | 1,500 | 198 | 151 |
+| A voter in run 2 above, for 30 s | 100 | 637 | 690 |
+
+On the three nodes, the p99 peaked at up to 0.9 s, for about 2 s. At 20 and 100 operations/s, status also reported `node_down`, and the member went through the start gate, so it did not keep voting as the runbook said. Without any cap, `node_slow` appeared three times for some seconds on busy machines.
+
+### Operator's commands
+
+Two installations of three nodes had a power loss of one node, of all, and of another, at 50 sessions/s (`d51f50b`).
+
+- With rollbacks, pauses, changes of the bound and the policy, revocations and key rotations, there was no violation in 8,010 updates. The audit listed all 40 confirmed commands that changed something, and not the two that set a setting to its current value.
+- With two pins, no other version was served during either. **The check of 35 still failed,** because no trained version was served afterwards. The second pin ended with the load. In the 49 s after the first, the gate finished no trial, with only 1.5 validating sessions per second. So this run does not show that `unpin` resumes serving.
+
+### The default policy
+
+Three nodes of four cores served `fedpace fleet` on a machine of eight cores and 32 GiB, which also replayed the history. Woodmere used the manual's settings, with 40 jobs/s at time scale 20, for 1.5 fleet hours.
+
+| Scenario, policy, commit | Processes | Power loss | Acknowledged | Honest updates refused | Served loss, from 0.536 | Replay |
+|---|---|---|---|---|---|---|
+| Demo at time scale 45, `fedpace-4`, `d51f50b` | 1,000 | Publisher | 6,123 | 5 | 0.0052 | 593 versions |
+| Woodmere with 120,000 devices, the same | 1,000 | One node | Failed; 7,879 applied | 0 | | 118 |
+| With 20,000 devices, the same | 1,000 | Publisher | 8,750 | 250 | 0.047 | 172 |
+| `fedpace-4`, `af5fa81d` | 1,000 | One node | 9,181 | 47 | 0.045 | 176 |
+| `fedpace-4`, `af5fa81d` | 16 | None | 10,398 | 0 | 0.029 | Not run |
+| `fedpace-3`, `af5fa81d`, on three-core nodes, twice | 16 | None | 10,241 and 10,320 | 0 | 0.021 and 0.031 | Not run |
+| `fedpace-3`, `af5fa81d`, stopped at 1:25 | 1,000 | None | 9,383 | 0 | 0.026 | Not run |
+
+In the three completed runs with a power loss, every acknowledged update was applied, and none was lost or altered.
+
+**Under `fedpace-4`, honest devices diverged** in the first 50 versions. Their updates were refused as `non_finite` or `norm_too_large`, and `abnormal_updates` named over 100 of them. The first control changed the policy and the process count together, and the first guess, an overshoot in any such fleet, was wrong. The policy's author then found the cause in the simulator: the minute in which 1,000 processes start counted as the age of version 0. The fix came after these runs, and was not checked on real processes.
+
+**The run with 120,000 devices exhausted the load machine.** Its cores were saturated, a process grew from about 20 to 78 MiB, and the kernel killed processes. The command had not refused the fleet, and printed 1,415 tracebacks, mostly from uvloop's TLS code, before its error. With 20,000 devices, they still ran up to 18 s late, and about 60 tracebacks were printed.
+
+### Not covered in this round
+
+Two failure domains, a lost disk of a current voter, clock jumps, an upgrade from 0.3.0, signed models in the C client, and everything after `af5fa81d`.
