@@ -100,7 +100,7 @@ The largest takes about 15 minutes.
 | 3 | 3 | 54,145 |
 | 3 | 4 | 249,779 |
 | 4 | 3, the second adds C again | 617,093 |
-| 4 | 3, the second adds the spare | 1,759,185, before `is_roster_stored` was added |
+| 4 | 3, the second adds the spare | 1,780,505 |
 
 The last two rows together are the default of `make check-membership`. Two complete replacements by spare
 nodes need five nodes and four changes, which was not searched; only the argument above covers that.
