@@ -67,6 +67,20 @@ def test_threshold_follows_its_weights_through_channels_aborts_and_rollbacks():
     assert get_offer(driver) == expect_offer(7, 1)
 
 
+def test_threshold_includes_devices_that_report_after_the_timeout():
+    def score(device_id, version):
+        is_late = int(device_id.removeprefix("meter-")) % 4 == 0
+        return score_version(device_id, version + is_late)
+
+    driver = DetectorDriver(score=score, max_relative_error=0.5)
+    driver.validators[::4] = [
+        dataclasses.replace(item, latency_seconds=3000) for item in driver.validators[::4]
+    ]
+    assert driver.decide_version().reason == "accepted"
+    # The late quarter's scores are uniform up to 100, and 40% of them exceed 60.
+    assert get_offer(driver) == (1, pytest.approx(60, rel=0.25))
+
+
 def test_version_accepted_before_the_setting_starts_no_release():
     driver = DetectorDriver(false_alarm_rate=0.0)
     change_settings(driver.coordinator, 'rollout.stages=["10%"]')

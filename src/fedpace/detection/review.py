@@ -128,7 +128,12 @@ class _MetricsReviewer:
         self._request_count, reach = len(invitations), _measure_reach(state, trial, fleet)
         self._validator_count = reach.validator_count
         self._can_ask = not reach.is_exhausted and len(invitations) < MAX_REQUEST_COUNT
-        outstanding_count = sum(not (item.has_report or item.is_lost) for item in invitations)
+        # The gate gives a request up sooner, but devices with a radio window answer much later.
+        timeout_seconds = ABSENCE_RATIO * state.settings.validation.report_timeout_seconds
+        outstanding_count = sum(
+            not item.has_report and now_seconds - item.time_seconds <= timeout_seconds
+            for item in invitations
+        )
         self._is_settled = reach.is_expired or (
             sample.is_settled and outstanding_count <= _MAX_OUTSTANDING_SHARE * len(invitations)
         )
