@@ -68,3 +68,51 @@ the gain. The gain's bound went from one standard error to three.
 That only restores the earlier level, and was chosen with the failing seed in view. The test's two seeds
 hide that three of ten fail in both releases. With seed 6, the accepted trial had sampled so few of the
 minority that its mean loss no longer dominated the median. The rule has no memory of earlier refusals.
+
+## Biased slopes
+
+These results are under the two-loop policy. A harness logged every trial's reports beside the true
+losses of both models, so rules could be compared on the same trials. Figures are single design runs.
+
+| Cause | Evidence | Rule | Before | After |
+|---|---|---|---|---|
+| A faulty fifth biases a trimmed mean by about 0.4 deviations | Its cosines lay about 10 deviations from the others' | `arms.py` sets that cluster aside | `residual-1` without losses: 1.074 | 1.000 with a seventh or all losses; without any, not rerun with the final bound |
+| Under local Adam, all slopes stay favourable while the loss rises | Scores of -7 to -20 for steps of +1 to +3% | `loss_level.py` | With losses: `mlp-2` 1.074, `embedding-1` 1.094, `bearing` 1.068 | 1.000, 1.025, 1.010 |
+| The same with a seventh reporting | The census found 43 reporters unrepresentative, so they were ignored | A risen level makes them count | `mlp-2` 1.092, `normalized-1` 1.065 | 1.032, 1.000 |
+| The majority's rule needed the minority in each sample | | It uses the ordinary losses and a lower quantile | 3 of 10 seeds near 4.8, under `fedpace-3` | 0 of 12 |
+| Jobs on diverged weights were applied after a restore | The loss reached 10^10, and every upload then exceeded the norm's bound | They get the weight 0 | Never recovered | A gain within 200 ticks |
+
+Wrong guesses:
+
+- **That weighting slopes by their losses removes Adam's bias.** The weighted slopes were as favourable as the plain ones.
+- **That a rise of the level suffices.** On `embedding-1`, the training loss stayed flat while the test loss rose 10%. The level must therefore also follow half of the claimed gains.
+- **That all ordinary losses can form the level.** Slow devices' first updates have the initial model's loss, and looked like a rise for an hour.
+- **That the level may suspend every fleet's slopes.** A drift raises it too, and the lag grew from 6% to between 7 and 16%. Fleets whose norms fall with the loss are exempt.
+- **That falling norms mark a valid minority.** A wrong weight decay shrank the norms too, and 8% passed. They must also be large.
+- **That unconfirmed slopes can be trusted from the start.** At minute 21, a sample lacked the hourly devices, and 11% passed. They now wait an hour. That rule and the limit of the slow classes' trade to a series of gains were each added after that same test failed.
+
+Local Adam without any loss stays undecidable: `mlp-2` rose 11% with a faulty fifth.
+
+## Delay
+
+The figure is the time until the served model holds a loss, over that of the same run's candidates, for the losses of hours 1, 1.5 and 2. There are no deadlines, and the seed is 0. The changes were made together, so their separate gains were not measured.
+
+| Case | Validation, before | After | Probes, before | After |
+|---|---|---|---|---|
+| `autoencoder-correlated` | 1.25, 2.4, 1.85 | 1.05, 1.03, 1.05 | 2.7, 1.8, 1.8 | 1.15, 1.23, 1.08 |
+| `keyword-correlated` | 1.35, 1.07, 1.4 | 1.1, 1.1, 1.05 | 2.5, 1.67, 1.3 | 1.75, 1.37, 1.27 |
+| `residual-radio_window` | 1.05, 1.07, 1.05 | 1.1, 1.07, 1.08 | 2.1, 1.4, 1.18 | 1.2, 1.17, 1.08 |
+| `factorization-correlated` | 1.1, 1.1, 1.15 | 1.1, 1.07, 1.08 | 1.3, 1.27, 1.27 | 1.25, 1.17, 1.1 |
+
+The causes, from the trials' logs:
+
+- With validation, the fitted fast cohort lost a few percent of a tiny loss, and vetoed a gain of 37% for an hour.
+- When a few more requests than usual were lost, a trial waited 15 minutes for their timeout.
+- Gains of 10% had errors of 10% in 100 reports. Large fleets now spend more of their report budget.
+- The medium speed class overlaps with the fast devices. Its small cost ended the slow devices' agreement, and the trial then waited an hour.
+- A trial among only slow devices was cancelled as outdated before its first report, four times in a row. Its first gain went from minute 150 to 66.
+- In small fleets, noisy losses never confirmed the slopes, so reporting them made the gate slower. Trusting plausible slopes took 12 development cases from a geometric mean of 1.73 to 1.61, before that trust was delayed by an hour.
+
+Not built: overlapping trials. With only slow devices and no deadlines, the served model lags by one to two jobs, and overlap would make that one. It needs each open trial's two models in the step. The gate also did not become one test: it has more rules than before.
+
+A model with running statistics is held while they count as lagging. With a momentum of 0.025, the two-loop policy's moving weights kept that so for three hours, and the hold then lasts up to 256 versions more.

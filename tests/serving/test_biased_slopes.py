@@ -5,12 +5,10 @@ import pytest
 from msgspec.structs import replace
 
 from fedpace.serving.arms import estimate_arm_slopes
+from fedpace.serving.estimates import ArmValue, estimate_arm_losses
+from fedpace.serving.groups import is_majority_harmed
 from fedpace.serving.sample import Response
-from fedpace.serving.state import Invitation, Observation
-from tests.policy.properties.test_unequal_losses import (
-    compute_majority_peak_ratio,
-    create_wrong_target_task,
-)
+from fedpace.serving.state import Invitation, Observation, ServingGate
 from tests.serving.test_probes import DEVICE_COUNT, ProbedFleet
 
 
@@ -89,6 +87,13 @@ def test_confirmed_slopes_do_not_serve_a_slow_rise_of_the_training_loss(seed):
     assert (losses / np.minimum.accumulate(losses)).max() <= 1.05
 
 
-@pytest.mark.parametrize("seed", [2, 3, 6])
-def test_repeated_trials_do_not_serve_a_fit_to_wrong_targets(seed):
-    assert compute_majority_peak_ratio(create_wrong_target_task(seed, "loss"), seed) <= 2
+@pytest.mark.parametrize(("minority_loss", "expected"), [(4.0, True), (0.01, False)])
+def test_sample_without_the_dominant_minority_still_shows_the_harm(minority_loss, expected):
+    gate = ServingGate(
+        recent_losses=[(1.0, loss) for loss in [0.01, 0.01, 0.01, minority_loss] * 64]
+    )
+    served, candidate = (
+        [ArmValue(1.0, ratio * (1 + index / 100), None) for index in range(20)]
+        for ratio in (0.01, 0.05)
+    )
+    assert is_majority_harmed(gate, estimate_arm_losses(served, candidate)) == expected

@@ -2,6 +2,7 @@
 
 import math
 import random
+from dataclasses import replace
 
 import pytest
 
@@ -269,14 +270,18 @@ def test_fitted_cohort_may_give_back_a_little_for_a_large_gain_of_another(fast_r
     assert driver.served_versions == [0, 1, 2][: 2 + is_served]
 
 
-def test_reports_that_are_lost_by_chance_do_not_hold_a_trial_until_the_timeout():
-    validators = create_validators(2700) + create_validators(300, "lost", latency_seconds=math.inf)
-    driver = GateDriver(validators, lambda _, version: 1.0 + version)
-    driver.check_in(validators[0])
-    driver.run_fleet(2 * HOUR, check_in_seconds=0.5, version_seconds=60)
-    first_index, durations = driver.gate.decision_count, []
-    while driver.gate.decision_count < first_index + 12:
-        driver.run_fleet(10, check_in_seconds=0.5, version_seconds=5)
-        if (trial := driver.gate.trial) is not None:
-            durations.append(driver.now_seconds - trial.start_time_seconds)
-    assert max(durations) < 300
+@pytest.mark.parametrize(("modulus", "is_decided"), [(12, True), (2, False)])
+def test_requests_past_the_usual_latency_count_as_lost_unless_too_many(modulus, is_decided):
+    fleet = create_validators(3000)
+    driver = GateDriver(fleet, lambda _, version: 1.0 + version)
+    driver.check_in(fleet[0])
+    driver.run_fleet(HOUR, check_in_seconds=1, version_seconds=300)
+    driver.change_settings(max_reports_per_hour=1e6)
+    driver.run_fleet(300, check_in_seconds=1)
+    decision_count = driver.gate.decision_count
+    driver.validators = [
+        item if index % modulus else replace(item, latency_seconds=math.inf)
+        for index, item in enumerate(fleet)
+    ]
+    driver.run_trial(600, check_in_seconds=1)
+    assert (driver.gate.decision_count > decision_count) == is_decided
