@@ -31,3 +31,7 @@ The client's first key share decides a TLS 1.3 handshake, and the test machine's
 | X25519 | 0.61, 0.61, 0.59 |
 
 An earlier run on an idle machine gave 3.3, 0.41 and 0.34. Restricting the server instead would cost such clients a second round trip. Python 3.11 can set only one group, so `create_ssl_context` offered P-256, which every TLS 1.3 server must support, until that [made some proxies unreachable](bugs/client-offers-one-curve.md). It also gave up the post-quantum hybrid of newer OpenSSL releases. The C library has no TLS of its own, and its host platform offers X25519 and P-256.
+
+## A silent site
+
+With three of six nodes silently dead, an independent tester (a model) saw 42 check-ins take 16 to 30 s. Each failover doubled the next one's timeout, so three adjacent dead nodes cost 4 + 8 + 16 s. The timeout now doubles after half of the nodes, which by calculation gives 12 s and changes nothing for three nodes. Doubling only after all nodes would make a slow link wait for minutes in a large cluster. The run on separate machines was not repeated.

@@ -11,7 +11,7 @@ import pytest
 from fedpace.client import admin
 from fedpace.client.device import DeviceClient, OutdatedVersionError
 from fedpace.client.retry import RetryPolicy
-from fedpace.client.transport import ProtocolError
+from fedpace.client.transport import ProtocolError, Transport
 from fedpace.errors import InputError, UnavailableError
 from fedpace.model.encoding import Encoding
 from fedpace.protocol.messages import CheckIn
@@ -351,3 +351,21 @@ async def test_admin_request_leaves_a_ready_node_that_does_not_answer(nodes, mon
     async with admin.AdminClient(nodes.urls, "default", "token", retry_policy=policy) as client:
         assert await client.request_json("GET", "metadata", int) == 7
     assert len({request.headers["host"] for request in nodes.requests}) == 2
+
+
+@pytest.mark.parametrize(("node_count", "expected"), [(3, [1, 2, 4, 8]), (6, [1, 1, 1, 2])])
+async def test_failover_time_doubles_after_half_of_the_nodes(monkeypatch, node_count, expected):
+    policy, factors = RetryPolicy(failover_seconds=0.01, initial_backoff_seconds=0.01), []
+    urls = [f"http://127.0.0.1:{port}" for port in range(1, node_count + 1)]
+    transport = Transport(urls, "secret", retry_policy=policy)
+
+    async def transfer_exchange(url, exchange, body):
+        factors.append(transport._failover_seconds / policy.failover_seconds)
+        if len(factors) < len(expected):
+            await asyncio.Future()
+        exchange.status, exchange.response_body = 200, b"1"
+
+    monkeypatch.setattr(transport, "_transfer_exchange", transfer_exchange)
+    monkeypatch.setattr(transport, "_check_readiness", lambda url: asyncio.sleep(0, False))
+    assert await transport.request_json("GET", "/", int) == 1
+    assert factors == expected

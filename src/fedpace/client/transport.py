@@ -120,8 +120,9 @@ class Transport:
         self._ssl = ssl_context or (get_system_ssl_context() if uses_tls else True)
         self._policy = retry_policy or RetryPolicy()
         # A slow link looks like a dead node: TLS delivers only whole records of up to 16 KB, and a
-        # probe queues behind them. So each failover doubles this, and each fast exchange halves it.
+        # probe queues behind them. So failovers double this, and each fast exchange halves it.
         self._failover_seconds = self._policy.failover_seconds
+        self._failover_count = 0  # Since the last answer or doubling.
         # Set once a coordinator has answered at these URLs; see `is_outage`.
         self.has_reached_coordinator = False
         # From the latest check-in. 0: there is no data cap. None: there may be one.
@@ -259,6 +260,7 @@ class Transport:
         except (aiohttp.ClientError, OSError) as error:
             # Not repr(error), which can include the Authorization header.
             raise TransientError(f"{type(error).__name__}: {error}") from None
+        self._failover_count = 0
         if time.monotonic() - start_seconds < self._policy.failover_seconds:
             self._failover_seconds = max(self._failover_seconds / 2, self._policy.failover_seconds)
         if exchange.status >= 300:
@@ -329,12 +331,19 @@ class Transport:
                 continue
             is_ready = len(self._urls) == 1 or await self._check_readiness(url)
             if not is_ready and get_progress_time() == progress_seconds:
-                self._failover_seconds = min(2 * failover_seconds, policy.idle_timeout_seconds)
+                self._record_failover(failover_seconds)
                 break
             checked_seconds = time.monotonic()
         timeout.reschedule(0)
         if body is not None:
             body.discard_queued_bytes()
+
+    def _record_failover(self, failover_seconds: float) -> None:
+        """A lost site silences up to half of the nodes, which is no evidence of a slow link."""
+        self._failover_count += 1
+        if self._failover_count >= len(self._urls) // 2:
+            self._failover_count = 0
+            self._failover_seconds = min(2 * failover_seconds, self._policy.idle_timeout_seconds)
 
     async def _check_readiness(self, url: str) -> bool:
         """Clients with one session share a probe, or a slow node would get one per request."""
