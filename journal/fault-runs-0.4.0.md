@@ -90,6 +90,9 @@ Every run is listed, with seed 1. **Steal time came in cycles of 4 s:** about 2 
 | The same | `cut_off_old_disks` | 4 | 27% | 8,580 | **Failed:** a second cluster; see below |
 | The same | `voters.one_old_disk` | 4 | 17% | 9,836 | Passed. The old disk was then chosen at random |
 | `2116f71` | `voters.two_old_disks` | 4 | 26% | 9,609 | Passed |
-| `8287094`, with delegates | `sites.distant` | 6 | 34% | 13,558 | **Failed** 33's service clause only. Each loss stalled for 2.0 s. Gaps of 3.0 to 3.9 s followed the return, most while the vote moved back, which took 26 s and three invitations |
+| `8287094`, with delegates | `sites.distant` | 6 | 34% | 13,558 | **Failed** 33's service clause only. Each loss stalled for 2.0 s. Gaps of 3.0 to 3.9 s followed the return, most while the vote moved back, which took 26 s and three invitations. That has since been fixed |
+| `ac48f2f` | `slow_nodes` | 6 | 34% | 11,223 | **Failed** as before, for one node, which ended the run after three of five faults. The two slow nodes were detected in 3 and 6 s, and check 36 passed, but against a usual p99 of 0.7 to 1.1 s |
+| `388ba5c` | `failover` | 8 | 25% | 25,768 | **Failed** 12 only: 5% of the check-ins, and 35% of the late retries, timed out. The stalls were within their limits, at 1.7 and 3.8 s |
+| `388ba5c` | `twelve_nodes` | 8 | 27% | 3,777 | **Failed** 12 only: 1.5% of the uploads |
 
 **Two old disks behind a partition form a second cluster.** All three first voters had been replaced. Two returned from early copies, and the third had stopped first, so none knew a later voter. They served version 10 beside the real cluster's 160, and went on after the partition had healed. That exceeds the [fault bound](voter-membership.md), since no reachable node could reveal it. The run was first named `voters.two_old_disks`; it now runs only by name, and that name has the same disks with a working network. A cold start has since asked the spare nodes first, and a voter that learns of three other voters exits.

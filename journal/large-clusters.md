@@ -24,6 +24,19 @@ With the fourth row's source, 12 nodes had 24 ms, against 283 before. Ninety-six
 - **Heartbeats** go to all voters and to twelve other nodes in each round. With 96 nodes, a failed one is noticed up to 2 s later.
 - **Garbage collection** lists the directory of a node without a vote every 3 s instead of 0.5 s, unless its payloads can expire.
 
+## The start was still unstable
+
+After voters had become a role, and with steal time, two starts of 96 nodes stalled: one was not ready after 150 s, and in the other the count of serving nodes stayed at 35. A request that times out loses its connection, and the retries' handshakes kept etcd too busy to answer within 3 s. A starting node did not know the cluster's size yet, and probed at the full rate.
+
+| Change | One start, beside a test suite on the same cores |
+|---|---|
+| After 4 s without an answer, a node sends no request, and one barrier per round with a growing, random delay of up to 8 s. A starting node assumes a large cluster. Spare nodes search the roster less often | 74 nodes served after 3 minutes. Each used 45 ms of CPU time per second, mostly for probes that the barriers of `node wait` started |
+| Also, probes follow a latency of up to 1.5 s instead of 0.3 s, with rounds up to 1 s apart. One fast answer halves that latency instead of discarding it | Ready after 79 s |
+
+The price is that in a large cluster, a node without a vote can need about a second longer after an election, and up to 12 s longer after a long outage.
+
+**The ratio's target is missed.** The last runs without steal time had 67 to 73 ms against 24, a ratio of three, with over four of the five cores busy. The longer polls and the rarer garbage collection came afterwards, and have no valid measurement: at 17 to 26% steal time, even 12 nodes had a median above 1 s.
+
 ## Wrong guesses
 
 - **Barriers alone explain the latency.** Removing them freed half a core at idle and nothing under load.

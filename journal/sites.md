@@ -27,8 +27,11 @@ With a delegate, two such runs had 29 and 38% steal time, and medians of 1.9 and
 
 The writer sends the record only after its own fsync, and only to a holder in another domain, so the two copies exist before the append. If the call fails or takes 1 s, the segment commits in the ordinary way; a second copy of its record adds no update. It is used only where the least round trip ever measured to the leader is 10 ms or more, so a busy local network never turns it on. Delegated segments have their own batches, and no longer carry the check-ins' barriers.
 
+Three later pairs ran the sources with and without these changes side by side, at 42 to 50% steal time. All six had medians of 4 to 6 s, so they show nothing.
+
 ## Not solved
 
+- **The target is not confirmed.** The last valid median is 303 ms, without a delegate. One round trip less would give about 220.
 - BBR paces a payload over about half a round trip. etcd's connections are paced too.
 - Without declared domains, only the leader's own node can be a delegate, so with over three nodes most uploads still take three round trips.
 - While two voters share a site after a loss, each receipt also waits for the third.

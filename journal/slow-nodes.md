@@ -32,6 +32,10 @@ Three nodes on three cores at 5% steal time, 10 uploads/s of 200 KB on the two h
 | 300 ms fsyncs | 1,527 | 44 | 1,231 |
 | A tenth of the CPU time | 305 | 36 | 330 |
 
+A second run, on contended cores, had 110 and 56 ms, against 82 and 54 before the faults. Both roles moved, but it failed its script's limit of 100 ms.
+
+On three separate machines at 200 sessions/s, five caps of a real block device, from 20 to 1,500 operations/s, each moved both roles. From the tenth second on, the others' p99 was 0.7 to 1.6 times its earlier value.
+
 [The runs of `slow_nodes`](fault-runs-0.4.0.md#slow-nodes-sites-and-voters) check the p99 from the tenth second on.
 
 ## What failed
@@ -44,4 +48,5 @@ Three nodes on three cores at 5% steal time, 10 uploads/s of 200 KB on the two h
 
 - Two slow nodes of three are not detected, and neither is a slow network link.
 - A node with a slow disk could still serve through its peers, but leaves `/ready` too.
+- At 100 operations/s or fewer, the node's etcd member failed its health checks after about 30 s, and had to rejoin.
 - Under a CPU quota of a tenth, the median sample was only 74 ms. A milder quota can stay below the threshold.

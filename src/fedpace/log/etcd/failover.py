@@ -12,6 +12,7 @@ member in the last probe. See journal/large-clusters.md.
 import asyncio
 import contextlib
 import math
+import random
 import time
 import zlib
 from collections.abc import Awaitable, Callable, Sequence
@@ -29,13 +30,16 @@ TIMEOUT_SECONDS = 4.0
 _MINIMUM_PROBE_DELAY_SECONDS, _MAX_PROBE_DELAY_SECONDS = 0.15, 0.6
 # For this long, times `interval_factor`, a probe's latency counts as recent.
 _LATENCY_MEMORY_SECONDS = 2.0
-# A probe repeats its barriers, at the first interval for as long as an election can take.
-_PROBE_INTERVAL_SECONDS, _OUTAGE_INTERVAL_SECONDS, _ELECTION_SECONDS = 0.1, 0.4, 1.5
-# A member without a leader holds a barrier until it has one, or for this long.
-_MAX_PROBE_INTERVAL_SECONDS = 2.5
+# A probe repeats its barriers within these ranges, by `interval_factor`. A member without a leader
+# holds a barrier for 3 s, or until it has one.
+_ELECTION_INTERVAL_RANGE, _OUTAGE_INTERVAL_RANGE = (0.1, 1.0), (0.4, 2.5)
+_ELECTION_SECONDS = 1.5
 # How long a request may trail a committed probe. It doubles with each attempt.
 _GRACE_SECONDS = 0.1
 _ERROR_DELAY_SECONDS = 0.02
+# An `interval_factor` above this means over six nodes without a vote.
+LARGE_CLUSTER_FACTOR = 2.0
+_MAX_BACKOFF_SECONDS = 8.0
 # A distant leader commits as soon as a local follower. A change of member costs new connections, so
 # the node's own or current member wins a probe unless it is later by a third, or by this much.
 _MAX_HANDICAP_SECONDS = 0.06
@@ -58,9 +62,12 @@ class Failover:
         # All nodes probe the same three members, so each of many nodes probes less often.
         self.interval_factor = 1.0
         self._latency_seconds, self._latency_time = 0.0, -math.inf
+        self._next_round_time = 0.0
         self._failure_time: float | None = None  # The start of the probes that have all failed.
 
     def set_voters(self, voters: Sequence[Member]) -> None:
+        if self.voters != list(voters):
+            self._failure_time = None
         self.voters = list(voters)
         if self.preferred not in voters:
             self.preferred = self._choose_first_voter()
@@ -73,6 +80,8 @@ class Failover:
         try:
             async with asyncio.timeout(TIMEOUT_SECONDS):
                 while True:
+                    while self._is_backing_off():
+                        await asyncio.wait([self._start_probe()])
                     candidates = (self.preferred, *self.voters)
                     voter = next(voter for voter in candidates if voter not in corrupt_voters)
                     task, start_time = start_task(request(voter)), time.monotonic()
@@ -80,7 +89,7 @@ class Failover:
                         if await self._wait_for_answer(task, grace_seconds):
                             result, self._failure_time = task.result(), None
                             if time.monotonic() - start_time < self._latency_seconds / 2:
-                                self._latency_time = -math.inf
+                                self._latency_seconds /= 2
                             return result
                         grace_seconds *= 2
                     except (CompactedError, NoSpaceError):
@@ -112,16 +121,33 @@ class Failover:
         return next((voter for voter in self.voters if voter.name == self._node_name), default)
 
     async def _wait_for_answer(self, task: asyncio.Future[Any], grace_seconds: float) -> bool:
-        is_recent = (
-            time.monotonic() - self._latency_time < _LATENCY_MEMORY_SECONDS * self.interval_factor
-        )
-        latency_seconds = min(self._latency_seconds * is_recent, _MAX_PROBE_DELAY_SECONDS / 2)
-        await asyncio.wait([task], timeout=max(2 * latency_seconds, _MINIMUM_PROBE_DELAY_SECONDS))
+        await asyncio.wait([task], timeout=self._compute_delay(_MINIMUM_PROBE_DELAY_SECONDS))
         if not task.done():
             await asyncio.wait([task, self._start_probe()], return_when=asyncio.FIRST_COMPLETED)
         if not task.done():
             await asyncio.wait([task], timeout=grace_seconds)
         return task.done()
+
+    def _compute_delay(self, minimum_seconds: float) -> float:
+        """Return after how long an answer is late. Many nodes tolerate slow members for longer."""
+        age_seconds = time.monotonic() - self._latency_time
+        is_recent = age_seconds < _LATENCY_MEMORY_SECONDS * self.interval_factor
+        is_large = self.interval_factor > LARGE_CLUSTER_FACTOR
+        max_seconds = TIMEOUT_SECONDS * 0.75 if is_large else _MAX_PROBE_DELAY_SECONDS
+        return max(min(2 * self._latency_seconds * is_recent, max_seconds), minimum_seconds)
+
+    def _is_backing_off(self) -> bool:
+        """Return whether only the probe may call a member, and only one in each round.
+
+        A request that times out loses its connection. The handshakes of many nodes' retries would
+        keep the members too busy to answer in time.
+        """
+        return (
+            self.interval_factor > LARGE_CLUSTER_FACTOR
+            and self._failure_time is not None
+            and time.monotonic() - self._failure_time > TIMEOUT_SECONDS
+            and all(voter.name != self._node_name for voter in self.voters)
+        )
 
     def _start_probe(self) -> asyncio.Future[None]:
         if self._probe is None or self._probe.done():
@@ -150,15 +176,22 @@ class Failover:
         failure_time = self._failure_time = self._failure_time or start_time
         while not has_succeeded.is_set() and time.monotonic() - start_time < TIMEOUT_SECONDS:
             # Slower probes run to completion. Cancelling them would discard their TLS connections.
-            for voter in self.voters:
+            voters = self.voters
+            if self._is_backing_off():
+                voters = []
+                if (now := time.monotonic()) >= self._next_round_time:
+                    delay_seconds = min((now - failure_time) / 2, _MAX_BACKOFF_SECONDS)
+                    self._next_round_time = now + delay_seconds * random.uniform(0.5, 1.5)
+                    voters = [random.choice(self.voters)]
+            for voter in voters:
                 barrier = start_task(probe_member(voter))
                 self._barriers.add(barrier)
                 barrier.add_done_callback(self._barriers.discard)
-            shortest, longest = (
-                (_PROBE_INTERVAL_SECONDS, _OUTAGE_INTERVAL_SECONDS)
-                if time.monotonic() - failure_time < _ELECTION_SECONDS
-                else (_OUTAGE_INTERVAL_SECONDS, _MAX_PROBE_INTERVAL_SECONDS)
-            )
+            is_election = time.monotonic() - failure_time < _ELECTION_SECONDS
+            shortest, longest = _ELECTION_INTERVAL_RANGE if is_election else _OUTAGE_INTERVAL_RANGE
+            interval_seconds = min(shortest * self.interval_factor, longest)
+            if self.interval_factor > LARGE_CLUSTER_FACTOR:
+                interval_seconds = self._compute_delay(interval_seconds)
             with contextlib.suppress(TimeoutError):
-                async with asyncio.timeout(min(shortest * self.interval_factor, longest)):
+                async with asyncio.timeout(interval_seconds):
                     await has_succeeded.wait()

@@ -16,7 +16,7 @@ from collections.abc import AsyncGenerator
 from fedpace.errors import CorruptionError, UnavailableError
 from fedpace.ledger.records import Member
 from fedpace.log.etcd import keyspace
-from fedpace.log.etcd.failover import Failover, start_task
+from fedpace.log.etcd.failover import LARGE_CLUSTER_FACTOR, Failover, start_task
 from fedpace.log.etcd.gateway import CompactedError, Gateway
 from fedpace.log.etcd.keyspace import Position
 from fedpace.log.ledger_log import TrimmedError
@@ -29,8 +29,6 @@ _WATCH_TIMEOUT_SECONDS = 0.3
 _POLL_SECONDS, _MAX_POLL_SECONDS, _POLL_TIMEOUT_SECONDS = 0.5, 2.0, 2.0
 # Without a watch. Each poll then also reads records, and requests cause most reads anyway.
 _BATCH_SECONDS = 1.0
-# Above this `interval_factor`, which means over six nodes without a vote, there is no watch.
-_MAX_WATCHING_FACTOR = 2.0
 _MAX_BUFFER_BYTES = 8 << 20
 RETRY_SECONDS = 0.1
 
@@ -136,7 +134,7 @@ class Follower:
         )
 
     def should_watch(self) -> bool:
-        return self._failover.interval_factor <= _MAX_WATCHING_FACTOR
+        return self._failover.interval_factor <= LARGE_CLUSTER_FACTOR
 
     async def _maintain_watch(self) -> None:
         while True:

@@ -81,6 +81,7 @@ _MAX_TAIL_BYTES = 8 << 20
 # How often a node reads the roster unasked. Spare nodes are many, and the ledger tells them too.
 _VOTER_READ_INTERVAL_SECONDS, _SPARE_READ_INTERVAL_SECONDS = 2.0, 60.0
 _SEARCH_INTERVAL_SECONDS, _SPARE_POLL_SECONDS = 1.0, 0.5
+_MAX_SEARCH_SECONDS = 8.0
 _BEFORE_STOP_TIMEOUT_SECONDS = 12.0  # With the drain, below the node's deadline for a shutdown.
 
 
@@ -265,6 +266,7 @@ class EtcdSupervisor:
 
     async def _read_roster_repeatedly(self) -> None:
         """Keep the roster file current, finish others' changes, and stop a removed member."""
+        failure_count = 0
         while True:
             self._read_request.clear()
             self._check_for_second_cluster()
@@ -273,7 +275,13 @@ class EtcdSupervisor:
             except FedpaceError:
                 await self.rosters.search_roster()
                 await asyncio.sleep(_SEARCH_INTERVAL_SECONDS)
+                if not self.is_in_roster:  # All spares fail together, and prolong an overload.
+                    await _wait_for_event(
+                        self._read_request, min(failure_count, _MAX_SEARCH_SECONDS)
+                    )
+                failure_count += 1
                 continue
+            failure_count = 0
             await _wait_for_event(
                 self._read_request,
                 _VOTER_READ_INTERVAL_SECONDS if self.is_in_roster else _SPARE_READ_INTERVAL_SECONDS,

@@ -53,6 +53,8 @@ _PROBE_INTERVAL_SECONDS, _PROBE_TIMEOUT_SECONDS = 0.5, 2.0
 _CUT_OFF_TIMEOUT_SECONDS = 0.7
 # The nodes that do not vote together probe as often as this many voters.
 _PROBING_NODE_COUNT = 3
+# Until a node has the state, it cannot know how many others are starting with it.
+_LOADING_INTERVAL_FACTOR = 8.0
 
 _logger = structlog.get_logger()
 
@@ -125,6 +127,9 @@ class Replica:
     async def load_state(self) -> None:
         """Replace the state with the manifest's snapshot, waiting for a quorum and a copy."""
         known_members = self._store.locations.placement.members
+        own_member = known_members.get(self.node_name)
+        if isinstance(self.log, EtcdLog) and not (own_member and own_member.is_voter):
+            self.log.set_interval_factor(_LOADING_INTERVAL_FACTOR)
         # Voters may have moved since the manifest's seal, or since this node last knew the members.
         for prefers_known_members in itertools.cycle((True, False)):
             try:
