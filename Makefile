@@ -74,7 +74,9 @@ etcd:
 
 external-programs: .venv/external.stamp etcd
 	scripts/install_debian_packages.sh \
-		gcc libc6-dev gcc-arm-none-eabi libssl-dev curl chromium nginx-light dataset-fashion-mnist
+		gcc libc6-dev gcc-arm-none-eabi libssl-dev curl chromium nginx-light dataset-fashion-mnist \
+		libnewlib-arm-none-eabi qemu-system-arm libmbedtls-dev dpkg-dev
+	scripts/install_debian_source.sh mbedtls
 	scripts/install_conda_package.sh garage garage
 
 fault-programs: .venv/dev.stamp etcd

@@ -67,6 +67,7 @@ Each file records one design decision: the problem, every option with its number
 - [The default policy: tuning, and each component's gain](policy-tuning.md)
 - [The default policy: weights and delay compensation](policy-design.md)
 - [The device clients](clients.md)
+- [A meter in 128 KB](microcontroller-firmware.md)
 - [The device protocol](device-protocol.md)
 - [The etcd start gate](etcd-start-gate.md)
 - [The fault harness](fault-harness.md)

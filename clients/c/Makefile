@@ -6,11 +6,11 @@ BUILD_DIRECTORY ?= build
 CROSS_PREFIX ?= arm-none-eabi-
 PYTHON ?= python3
 
+include flags.mk
+
 SOURCES := $(wildcard src/*.c)
 HEADERS := $(wildcard include/*.h src/*.h host/*.h)
-COMMON_FLAGS := -std=c99 -pedantic -Wall -Wextra -Wconversion -Wshadow -Wvla -Werror -Iinclude
-SANITIZER_FLAGS := -g -O1 -fsanitize=address,undefined,float-cast-overflow -fno-sanitize-recover=all
-CORTEX_FLAGS := -Os -mcpu=cortex-m4 -mthumb -mfloat-abi=hard -mfpu=fpv4-sp-d16 -ffreestanding
+COMMON_FLAGS := $(WARNING_FLAGS) -Iinclude
 CORTEX_OBJECTS := $(SOURCES:src/%.c=$(BUILD_DIRECTORY)/cortex-m4/%.o)
 
 define link_host_program
