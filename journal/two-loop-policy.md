@@ -135,6 +135,10 @@ The job rate, the deadline, the participation weight and the drift rule were not
 
 `recurrent-4`, with 20 devices, ended 14 hours at 0.85 to 0.98 times plain FedBuff's loss on four seeds behind the gate. Without the gate, one of them overfitted to 1.05. No change was made for it. The gate's probes mattered more than the policy: 15 small cases scored 1.13 without the gate and 0.46 with the gate of that time, against 0.82 for release 0.3.0.
 
+### Final checks
+
+Each ran once, on seed 1, after the last change of the formulas. The four fleet-scale tasks scored 10.7, 2.7, 1.6 and 2.4. The 35 small cases with losses scored 0.64 against 0.70 for release 0.3.0, so **the goal of being no slower there is missed**. `embedding-4` ended at 1.17 times plain FedBuff's loss, and `adapter-3` at 1.02.
+
 ## Not built
 
 Multi-secant models, device selection by speed, local step counts, a radius that is chosen by experiment, and a curvature fit across versions for fleets in lockstep.
