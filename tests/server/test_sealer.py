@@ -33,6 +33,7 @@ def test_seal_threshold_scales_with_snapshot_size(
     state = SimpleNamespace(
         devices=range(device_count),
         versions=range(version_count),
+        labels=SimpleNamespace(row_count=0),
         settings=Settings(seal_bytes=seal_bytes),
     )
     assert compute_seal_threshold(state) == expected_bytes
