@@ -38,6 +38,7 @@ FROZEN_COUNT = 97 * 192 + 193 * 80
 INITIAL_WEIGHTS = np.random.default_rng(0).normal(0, 0.1, SCHEMA.size).astype(np.float32)
 READINGS = np.random.default_rng(1).normal(np.linspace(0, 1, 96), 0.1, (40, 96)).astype(np.float32)
 TRAINING_DAYS = READINGS[8:]
+STORAGE_ERROR, INVALID_ARGUMENT = 4, 5  # Of fedpace_status.
 # Mbed TLS's error codes, negated.
 BAD_INPUT_DATA, CERTIFICATE_VERIFY_FAILED, ECDSA_VERIFY_FAILED = 0x7100, 0x2700, 0x4E00
 
@@ -132,9 +133,9 @@ def read_events(events, last_name):
     raise AssertionError(f"no event {last_name!r} in {values}")
 
 
-def train_reference(base_weights, learning_rate):
-    """Return the delta of SGD on the last two layers, in float64."""
-    weights = base_weights.astype(np.float64)
+def train_reference(base_weights, learning_rate, frozen_layer_count=2):
+    """Return the delta of SGD, and the first day's loss. The arithmetic is in float64."""
+    weights, losses = base_weights.astype(np.float64), []
     tensors = SCHEMA.split_vector(weights)
     for day in TRAINING_DAYS.astype(np.float64):
         inputs, slopes, values = {}, {}, day
@@ -143,13 +144,14 @@ def train_reference(base_weights, learning_rate):
             values = tensors[f"{layer}.weight"] @ values + tensors[f"{layer}.bias"]
             slopes[layer] = np.where((values > 0) | (layer == "6"), 1, 0.01)
             values = values * slopes[layer]
+        losses.append(np.mean((values - day) ** 2))
         gradient = 2 * (values - day) / len(day)
-        for layer in ("6", "4"):
+        for layer in reversed(list(WIDTHS)[frozen_layer_count:]):
             output_gradient = gradient * slopes[layer]
             gradient = output_gradient @ tensors[f"{layer}.weight"]
             tensors[f"{layer}.weight"] -= learning_rate * np.outer(output_gradient, inputs[layer])
             tensors[f"{layer}.bias"] -= learning_rate * output_gradient
-    return weights - base_weights
+    return weights - base_weights, losses[0]
 
 
 def wait_until_applied(device, base_version):
@@ -157,6 +159,33 @@ def wait_until_applied(device, base_version):
     receipt = device.get_receipt(base_version)
     assert receipt.status == "applied"
     return receipt
+
+
+def run_trainer(build_program, frozen_layer_count, missing_count=0, read_limit=10**9):
+    command = [build_program("sanitized/trainer_driver")]
+    command += map(str, (frozen_layer_count, missing_count, read_limit))
+    content = INITIAL_WEIGHTS.tobytes() + TRAINING_DAYS.tobytes()
+    return subprocess.run(command, input=content, stdout=subprocess.PIPE, check=False)
+
+
+@pytest.mark.parametrize("frozen_layer_count", range(5))
+def test_trainer_equals_the_reference(build_program, frozen_layer_count):
+    result = run_trainer(build_program, frozen_layer_count)
+    assert result.returncode == 0
+    values = np.frombuffer(result.stdout, "<f4")
+    expected_delta, expected_loss = train_reference(INITIAL_WEIGHTS, 0.01, frozen_layer_count)
+    assert values[0] == pytest.approx(expected_loss, rel=1e-5)
+    # Each of the 32 steps rounds a weight below 0.5 by at most 2^-26.
+    np.testing.assert_allclose(values[1:], expected_delta, rtol=0, atol=32 * 2**-26)
+    assert not values[1:][expected_delta == 0].any()
+
+
+def test_trainer_reports_invalid_arguments_and_failed_reads(build_program):
+    assert run_trainer(build_program, 5).returncode == INVALID_ARGUMENT
+    assert run_trainer(build_program, 2, missing_count=1).returncode == INVALID_ARGUMENT
+    # Loading takes about 1,000 reads, training 71,000, and writing the update 16,000.
+    for read_limit in (10, 5000, 80_000):
+        assert run_trainer(build_program, 2, read_limit=read_limit).returncode == STORAGE_ERROR
 
 
 @pytest.mark.parametrize(("name", "fragment_bytes"), [(SANITIZED, 1024), (EMULATED, 2048)])
@@ -174,7 +203,7 @@ def test_jobs_are_applied_and_equal_the_reference(build_program, node, name, fra
             base = device.download_version(values["acknowledged"], "training").weights
             trained = device.download_version(receipt.version, "training").weights
 
-            expected_delta = train_reference(base, learning_rate)
+            expected_delta, _ = train_reference(base, learning_rate)
             assert np.abs(expected_delta).max() > 1e-3
             # The upload is in int16, whose step is 1/32,767 of the largest magnitude.
             tolerance = np.abs(expected_delta).max() / 10_000

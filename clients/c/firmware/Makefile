@@ -38,6 +38,11 @@ $(BUILD_DIRECTORY)/sanitized/meter: board_posix.c $(SOURCES) $(HEADERS)
 	$(CC) $(WARNING_FLAGS) $(INCLUDE_FLAGS) $(SANITIZER_FLAGS) $(CFLAGS) $(filter %.c,$^) \
 		-lmbedtls -lmbedx509 -lmbedcrypto -o $@
 
+$(BUILD_DIRECTORY)/sanitized/trainer_driver: ../tests/trainer_driver.c \
+		$(wildcard ../src/*.c ../trainer/*.c) $(HEADERS)
+	@mkdir -p $(@D)
+	$(CC) $(WARNING_FLAGS) $(INCLUDE_FLAGS) $(SANITIZER_FLAGS) $(CFLAGS) $(filter %.c,$^) -o $@
+
 sanitized: $(BUILD_DIRECTORY)/sanitized/meter
 
 clean:

@@ -27,7 +27,7 @@ typedef struct {
     uint32_t frozen_layer_count; /* Equal to layer_count for inference without weights in RAM. */
 } fedpace_network;
 
-/* The fields are private. */
+/* The fields are private. After a failure, every call returns it until the next load. */
 typedef struct {
     fedpace_network network;
     fedpace_model model;
