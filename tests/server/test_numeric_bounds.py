@@ -72,6 +72,8 @@ def test_bound_survives_a_step_a_restart_and_the_administration_api(start_cluste
         settings = list_accepted_settings(defaults, key)[index]
         set_settings(cluster, settings)
         expected = "norm_too_large" if settings.max_update_norm < 1e-6 else "applied"
+        if settings.minimum_device_count > 1:
+            expected = "precondition_failed"
         assert check_node(cluster, f"{key} first") == expected, key
         restart_node(cluster, "node1")
         assert check_node(cluster, f"{key} second") == expected, key

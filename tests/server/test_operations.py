@@ -41,7 +41,7 @@ ADMIN_ENDPOINTS = [
     ("POST", "admin/extents"),
     ("POST", "admin/records"),
     ("POST", "admin/rollback"),
-    ("POST", "admin/pin"),
+    ("POST", "admin/channels"),
 ]
 READ_ONLY_COUNT = 8
 

@@ -28,6 +28,7 @@ class MemoryIngest(MemoryCoordinator):
     def __init__(self, *arguments):
         super().__init__(*arguments)
         self.shared, self.view = SharedValues(), self._build_view()
+        self.writer = self
         space = SimpleNamespace(check_free_space=None)
         self.locations = SimpleNamespace(disk=SimpleNamespace(space=space))
 
@@ -37,7 +38,7 @@ class MemoryIngest(MemoryCoordinator):
     async def read_view(self):
         return self.view
 
-    async def append(self, kind, parts):
+    async def append(self, kind, parts, on_local_copy):
         return self.store_bytes(b"".join(parts))
 
     async def call(self, call, value):
