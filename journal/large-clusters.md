@@ -35,7 +35,9 @@ After voters had become a role, and with steal time, two starts of 96 nodes stal
 
 The price is that in a large cluster, a node without a vote can need about a second longer after an election, and up to 12 s longer after a long outage.
 
-**The ratio's target is missed.** The last runs without steal time had 67 to 73 ms against 24, a ratio of three, with over four of the five cores busy. The longer polls and the rarer garbage collection came afterwards, and have no valid measurement: at 17 to 26% steal time, even 12 nodes had a median above 1 s.
+That run then failed its limit of 16 s between versions after the publisher's crash, with 17.3 s. A second, beside less of that suite, was ready after 58 s and passed, with 1.5 s.
+
+**The ratio's target is missed.** The last runs without steal time had 67 to 73 ms against 24, a ratio of three, with over four of the five cores busy. The final source had 39 to 44 ms with 12 nodes and no steal time, but 2.1 to 3.4 s with 48 at 9%: that load leaves no spare CPU time. At 17 to 26%, even 12 nodes had a median above 1 s. The longer polls and the rarer garbage collection therefore have no measured gain.
 
 ## Wrong guesses
 

@@ -32,7 +32,7 @@ Three nodes on three cores at 5% steal time, 10 uploads/s of 200 KB on the two h
 | 300 ms fsyncs | 1,527 | 44 | 1,231 |
 | A tenth of the CPU time | 305 | 36 | 330 |
 
-A second run, on contended cores, had 110 and 56 ms, against 82 and 54 before the faults. Both roles moved, but it failed its script's limit of 100 ms.
+A second run, on contended cores, had 110 and 56 ms, against 82 and 54 before the faults. Both roles moved, but it failed its script's limit of 100 ms. A third, with the final source at 9% steal time, passed with 23 and 36 ms, against 22 and 25.
 
 On three separate machines at 200 sessions/s, five caps of a real block device, from 20 to 1,500 operations/s, each moved both roles. From the tenth second on, the others' p99 was 0.7 to 1.6 times its earlier value.
 
