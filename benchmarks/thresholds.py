@@ -1,7 +1,7 @@
 """The false-alarm rate of every served version's threshold on held-out meters.
 
 Each run prints one JSON line. The meters are further households of the task, which are not in the
-fleet. The estimator was designed on the autoencoder with the seeds 0 to 2.
+fleet. The estimator was designed on the autoencoder with the seeds 0 and 1.
 """
 
 import json
@@ -41,7 +41,7 @@ def measure_thresholds(scenario, meter_count):
         if key in versions or (sample.threshold is None and not sample.inference_version):
             return
         if sample.threshold is None:
-            raise AssertionError(f"version {sample.inference_version} was served without one")
+            raise AssertionError(f"version {sample.inference_version} has no threshold")
         drift = scenario.get_drift(sample.time_seconds)
         scores = [
             task.dataset.compute_scores(task.network, model, rows, drift)

@@ -10,6 +10,7 @@ Each file records one design decision: the problem, every option with its number
 - [The cost of each further node](large-clusters.md)
 - [Uploads between distant sites](sites.md)
 - [A second model](second-model.md)
+- [A threshold for each served version](thresholds.md)
 - [Adding, removing, replacing and restarting nodes](membership-commands.md)
 - [Admission from the first minute](admission.md)
 - [The audit trail](audit.md)
