@@ -96,6 +96,46 @@ Seed 1, with the decay and the earlier rule against outward steps:
 
 On seed 0, the loss weights took `bearing` from 1.3 to 4.5. They trust the devices' losses and cost `gated` 10 to 40%, so they were not shipped.
 
+The policy then replaced that rule by a smaller radius, which took both `residual` cases below 1. On that build, with seed 1:
+
+| Change | `bearing` | `residual-independent` | `residual-radio_window` | `gated` | Loss of `bearing` at hour 7, seeds 0 and 1 |
+|---|---|---|---|---|---|
+| None | 2.0 | 0.92 | 0.79 | 1.5 | 0.53, 0.55 |
+| `whiten_step=0.375`, radius 16 instead of 9 | 5.3 | 1.07 | 0.93 | 2.1 | 0.64, 0.59 |
+| The same, radius 24 | | 1.41 | 1.06 | 2.1 | 0.73, 0.75 |
+| That, with six times the decay | | 1.37 | 1.04 | 2.1 | 0.65, 0.67 |
+| That radius, with `weigh_by_loss=0.5` | | 1.23 | 0.91 | 1.6 | 0.58, 0.57 |
+| That radius, with `weigh_by_loss=1` | | | | | 0.52, 0.53, after 0.44 and 0.43 |
+
+Every faster variant lets the loss of `bearing` rise again, so none was shipped. The last row is the most promising, but it was run on `bearing` only.
+
+## Results in the simulator
+
+These are served models with validating devices, on seed 1, at 8cfb7a44. Job counts agree within 1%. The geometric means of the first 14 cases are 2.06 and **1.96**; those of the last four are 1.68 and 1.89.
+
+| Case | Speed-up, hour 3 | Speed-up, hour 6 | Final loss | Worst class | Peak / earlier minimum |
+|---|---|---|---|---|---|
+| `keyword-correlated` | 2.14 | 1.40 | 0.93 | 0.73 | 1.00 |
+| `bearing-independent` | 2.31 | 1.39 | 0.97 | 1.02 | 1.01 |
+| `appliance-outage` | 10.00 | 1.07 | 0.77 | 0.78 | 1.07 |
+| `convolution-correlated` | 2.68 | 3.87 | 0.53 | 0.28 | 1.01 |
+| `convolution-all_slow` | 2.31 | 6.21 | 0.55 | 0.61 | 1.00 |
+| `autoencoder-correlated` | 2.73 | 3.64 | 0.41 | 0.17 | 1.00 |
+| `autoencoder-all_slow` | 1.45 | 2.17 | 0.26 | 0.21 | 1.00 |
+| `residual-independent` | 0.91 | 0.86 | 1.02 | 1.02 | 1.00 |
+| `residual-radio_window` | 0.90 | 0.90 | 1.02 | 0.87 | 1.00 |
+| `tokens-mostly_slow` | 2.50 | 2.67 | 0.97 | 0.97 | 1.00 |
+| `softmax-independent` | 1.62 | 1.76 | 1.00 | 0.99 | 1.00 |
+| `factorization-correlated` | 1.22 | 1.20 | 0.99 | 1.01 | 1.00 |
+| `forecaster-mostly_slow` | 2.04 | 1.94 | 0.94 | 0.96 | 1.00 |
+| `forecaster-correlated` | 2.57 | 3.61 | 0.56 | 0.42 | 1.00 |
+| `density-correlated` | 1.28 | 2.03 | 0.92 | 0.82 | 1.03 |
+| `clicks-independent` | 1.13 | 1.46 | 0.94 | 0.93 | 1.00 |
+| `gated-mostly_slow` | 1.94 | 0.82 | 1.18 | 1.39 | 1.08 |
+| `deep-radio_window` | 2.86 | 5.22 | 0.28 | 0.23 | 1.00 |
+
+At 9b869ab2, the 14 cases gave 2.23 and 2.28. Only two differ: `forecaster-mostly_slow` had 2.45, and `appliance-outage` 7.06. The latter's served loss now rose from 0.271 to 0.290 in the outage's first half hour, and stayed just above the target for four hours. Seeds 2 and 3 show no rise over 1%, and neither do three seeds without the decay. The decay is probably not the cause: with and without it, the candidates' loss rises alike, from 0.29 to 0.34 within 12 minutes of the outage's start. Why the gate accepted that candidate was not examined. `gated` has the same figures without the decay.
+
 ## Wrong guesses
 
 - Soft orthogonalization looked like a gain of 30% on `factorization`. On seed 1 it was 3%.
