@@ -71,12 +71,7 @@ def test_gain_does_not_oscillate_while_the_statistics_follow_a_steady_change():
         coordinator.publish_version()
 
 
-_HOLD = pytest.mark.xfail(strict=True, reason="no candidate is accepted within four hours")
-
-
-@pytest.mark.parametrize(
-    ("momentum", "input_scale"), [(0.0025, 1), pytest.param(0.025, 1, marks=_HOLD), (0.025, 3000)]
-)
+@pytest.mark.parametrize(("momentum", "input_scale"), [(0.0025, 1), (0.025, 1), (0.025, 3000)])
 def test_model_is_not_served_with_lagging_statistics(momentum, input_scale):
     task = batch_norm_task.BatchNormTask(momentum, input_scale=input_scale)
     fleet = create_batch_norm_fleet(task)

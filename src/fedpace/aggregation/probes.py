@@ -30,6 +30,8 @@ _TRAINING_KEY = "fedpace.probes.training"
 _MAX_ROW_VALUE_COUNT, _ROW_COUNT_RANGE = 1 << 21, (4, 64)
 _MIN_NORM = 1e-30
 _MAX_AVERAGING_COUNT = 256  # Versions.
+# The default policy averages over 8% of its age, so a fifth of it leaves a tenth of an old lag.
+_VERSIONS_PER_AVERAGED = 5
 
 
 @dataclass(frozen=True)
@@ -123,7 +125,7 @@ def compute_slopes(
 def has_lagging_statistics(selection: Selection, context: StepContext) -> bool:
     """Neither slopes nor losses in training mode show a lag, which an average keeps for a while."""
     version = context.statistics_version
-    averaging_count = min(version // 2, _MAX_AVERAGING_COUNT)
+    averaging_count = min(version // _VERSIONS_PER_AVERAGED, _MAX_AVERAGING_COUNT)
     return selection.can_probe and context.version < version + averaging_count
 
 

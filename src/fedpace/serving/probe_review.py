@@ -84,9 +84,9 @@ class ProbeReviewer(Reviewer):
     def _judge_sample(self) -> DecisionReason | None:
         review, arms = self._review, split_arms(self._sample.responses)
         self._has_risen = self._has_training_loss_risen(arms[SERVED_ARM])
-        # Losses that may not represent the fleet still count while they alone show a change.
+        # Losses that may not represent the fleet still count if they contradict the slopes.
         is_warned = self._has_risen and self._fleet.loss_share >= _MIN_WARNING_SHARE
-        if self._fleet.has_losses or (is_warned and not have_norms_fallen(arms)):
+        if self._fleet.has_losses or (is_warned and _may_slopes_hide_rise(arms)):
             review.loss = estimate_arm_losses(
                 list_losses(arms[SERVED_ARM]), list_losses(arms[CANDIDATE_ARM])
             )
@@ -269,6 +269,13 @@ class ProbeReviewer(Reviewer):
 def _is_doubted(loss: LossChange, normal_value: float = _DOUBT_NORMAL_VALUE) -> bool:
     changes = loss.limited, loss.unlimited
     return any(item.get_lower_bound(normal_value) > 0 for item in changes)
+
+
+def _may_slopes_hide_rise(arms: list[list[Response]]) -> bool:
+    """If the reporters' own slopes show their rise, they only have other data than the rest."""
+    items = [response.observation for arm in arms for response in arm]
+    slopes = [item.slope or 0.0 for item in items if item.training_loss is not None]
+    return math.fsum(slopes) <= 0 and not have_norms_fallen(arms)
 
 
 def _estimate_loss_scale(responses: list[Response]) -> float:

@@ -25,6 +25,7 @@ from fedpace.serving.sample import (
     select_sample,
 )
 from fedpace.serving.state import (
+    INITIAL_STRICTNESS,
     Comparison,
     Estimate,
     HoldCause,
@@ -106,6 +107,11 @@ class Reviewer(abc.ABC):
         self._sample = select_sample(gate, trial, fleet, now_seconds, coverage)
         self._required_count = _REPORT_COUNTS[trial.evidence][gate.strictness]
         self._normal_value = _NORMAL_VALUES[gate.strictness]
+        if not (gate.strictness or self._is_validation) and (
+            len(self._sample.responses) >= _REPORT_COUNTS[trial.evidence][INITIAL_STRICTNESS]
+        ):
+            # The first level's wide bound only compensates for its few reports.
+            self._normal_value = _NORMAL_VALUES[INITIAL_STRICTNESS]
         self._is_expired = self._duration_seconds >= settings.maximum_interval_seconds
         invitations = reversed(trial.invitations.values())
         last_seconds = next((item.time_seconds for item in invitations), now_seconds)
