@@ -94,5 +94,7 @@ Every run is listed, with seed 1. **Steal time came in cycles of 4 s:** about 2 
 | `ac48f2f` | `slow_nodes` | 6 | 34% | 11,223 | **Failed** as before, for one node, which ended the run after three of five faults. The two slow nodes were detected in 3 and 6 s, and check 36 passed, but against a usual p99 of 0.7 to 1.1 s |
 | `388ba5c` | `failover` | 8 | 25% | 25,768 | **Failed** 12 only: 5% of the check-ins, and 35% of the late retries, timed out. The stalls were within their limits, at 1.7 and 3.8 s |
 | `388ba5c` | `twelve_nodes` | 8 | 27% | 3,777 | **Failed** 12 only: 1.5% of the uploads |
+| `deaeaf1` | `slow_nodes` | 6 | 12% | 8,718 | **Failed** 36 in its second fault: a leader with a tenth of the CPU time was detected only after 20 s. With slow fsyncs, the others' p99 was 137 ms, against 266 before |
+| The same, with a timeout of 5 s for comparisons | `slow_nodes` | 6 | | | **Stopped** in its fourth fault, to free the cores. Three slow nodes were detected in 3 to 4 s, and no role moved while all were slow. No history was checked |
 
 **Two old disks behind a partition form a second cluster.** All three first voters had been replaced. Two returned from early copies, and the third had stopped first, so none knew a later voter. They served version 10 beside the real cluster's 160, and went on after the partition had healed. That exceeds the [fault bound](voter-membership.md), since no reachable node could reveal it. The run was first named `voters.two_old_disks`; it now runs only by name, and that name has the same disks with a working network. A cold start has since asked the spare nodes first, and a voter that learns of three other voters exits.

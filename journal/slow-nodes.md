@@ -42,6 +42,7 @@ On three separate machines at 200 sessions/s, five caps of a real block device, 
 
 - **The publisher first only reported that it could not publish.** A standby claims the role while one version is late, and restarts its timer with each version. The move came 6 s after the detection, and 13 s after the fault began.
 - **Detection took 7 s** with samples every 0.5 to 1.5 s and four comparisons. Both are shorter now.
+- **One CPU quota took 20 s to detect.** Probably the slow node's own calls exceeded their timeout of 1.5 s, which restarted the count. With 5 s, the same fault took 3 s in one run. The cause is not confirmed.
 - **The watch stayed on the slow member** after requests had left it. It now follows the preferred member.
 
 ## Limits

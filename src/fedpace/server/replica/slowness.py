@@ -28,7 +28,8 @@ from fedpace.transport.tls import TlsFiles
 
 # Release 0.3.0 has no handler, so such a peer never counts as faster.
 _READ_DELAY = Call[None, float]("read_delay", None, float)
-_INTERVAL_SECONDS, _TIMEOUT_SECONDS = 0.5, 1.5
+# The caller is the slow one. A timeout of its own making would restart the count of comparisons.
+_INTERVAL_SECONDS, _TIMEOUT_SECONDS = 0.5, 5.0
 # A node becomes slow above twice the normal delay and twice this ratio, and stays slow above once.
 _DELAY_RATIO = 2.0
 # So many comparisons in a row change the state. The first outlasts a peer's interval between
