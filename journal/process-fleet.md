@@ -13,6 +13,8 @@
 
 Holding each job's base weights or update would add 10 GB (computed, not run). Sharing them within a process saves little, since its 120 devices rarely have the same base. Instead every device downloads and verifies its base, one copy per version goes into a 512 MiB ring of files, and the device trains when its upload is due. It downloads again if the ring has moved on.
 
+The first estimate of memory was 26 GiB for that fleet, and it [exhausted a machine of 32 GiB](separate-machines-0.4.0.md#the-default-policy). It assumed that an eighth of the devices send requests at once, but nothing enforced that, and on saturated cores every device has one in progress. It also omitted uvloop's buffer of 256 KiB per TLS connection, and counted 14 MiB per process, where those runs used 17 MiB with one device and 22 MiB with 20. Assuming a request for every device would need about 120 GiB, and refuse fleets that have run well. So the estimate keeps the eighth, and each process gets a request limit from the memory that remains. The run was not repeated.
+
 ## Runs with 1,000 processes
 
 Three nodes and the fleet shared 12 cores with other jobs. Data was on tmpfs, with `retention.prune_after_versions=25` and `seal_bytes=500000`. Woodmere's six-hour outage was shortened, so the burst was about 200 versions stale.

@@ -18,7 +18,8 @@ from fedpace.log.etcd.process import has_terminated
 from fedpace.model.encoding import Encoding
 from fedpace.protocol.messages import CheckIn, Receipt
 from fedpace.simulation.devices import create_devices
-from fedpace.simulation.fleet.capacity import check_capacity
+from fedpace.simulation.fleet import capacity
+from fedpace.simulation.fleet.capacity import check_capacity, compute_request_limit
 from fedpace.simulation.fleet.device import DeviceHost, FleetClock, SimulatedDevice
 from fedpace.simulation.fleet.model_cache import ModelCache
 from fedpace.simulation.fleet.reports import compute_median
@@ -115,6 +116,23 @@ def test_fleet_too_large_for_the_machine_is_refused():
         check_capacity(1_000_000, 10_000_000, 200_000)
     with pytest.raises(InputError, match="between 1 and device_count=5"):
         check_capacity(6, 5, 200_000)
+
+
+def test_fleet_that_exhausted_32_gib_is_refused(monkeypatch):
+    monkeypatch.setattr(capacity, "_get_available_memory_bytes", lambda: 32 << 30)
+    with pytest.raises(InputError, match="lower --processes or --devices"):
+        check_capacity(1000, 120_000, 4 * 49_664)
+
+
+@pytest.mark.parametrize(
+    ("process_count", "device_count"), [(1000, 20_000), (500, 120_000), (16, 120_000)]
+)
+def test_requests_of_saturated_processes_fit_into_memory(monkeypatch, process_count, device_count):
+    """A process used 22 MiB, and each of its requests up to 0.82 MiB."""
+    monkeypatch.setattr(capacity, "_get_available_memory_bytes", lambda: 32 << 30)
+    request_limit = compute_request_limit(process_count, device_count, 4 * 49_664)
+    assert process_count * (22 + 0.82 * request_limit) < 32 << 10
+    assert request_limit >= min(device_count / process_count / 8, 128)
 
 
 @pytest.mark.parametrize(

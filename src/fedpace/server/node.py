@@ -20,6 +20,7 @@ from fedpace.errors import FedpaceError, InvariantError
 from fedpace.maintenance.garbage import needs_fence
 from fedpace.runtime import fork_server
 from fedpace.runtime.allocator import disable_huge_pages, release_memory_periodically
+from fedpace.runtime.loop_errors import log_loop_error
 from fedpace.runtime.retries import retry_until_available
 from fedpace.server.api.admin import AdminApi
 from fedpace.server.api.device import DeviceApi
@@ -133,10 +134,8 @@ def _handle_loop_error(
 ) -> None:
     if isinstance(error := context.get("exception"), InvariantError):
         violations.put_nowait(error)
-    # uvloop reports data that arrives on a closed TLS connection as fatal. Its request has failed
-    # in the ordinary way by then.
-    elif "the handler is closed" not in str(error):
-        loop.default_exception_handler(context)
+    else:
+        log_loop_error(loop, context)
 
 
 async def _serve_node(

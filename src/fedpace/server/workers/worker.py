@@ -20,6 +20,7 @@ from fedpace.extents.store import ExtentStore
 from fedpace.model.encoding import get_max_payload_length
 from fedpace.model.schema import ModelSchema, TensorSpec
 from fedpace.runtime.allocator import release_memory_periodically
+from fedpace.runtime.loop_errors import log_loop_error
 from fedpace.server.activity import Activity
 from fedpace.server.authentication import Authenticator
 from fedpace.server.backpressure import WorkerBackpressure
@@ -229,4 +230,4 @@ class _Worker:
         if isinstance(error := context.get("exception"), InvariantError):
             self._ledger.notify(calls.STOP_NODE, str(error))
         else:
-            loop.default_exception_handler(context)
+            log_loop_error(loop, context)

@@ -1,6 +1,7 @@
-"""Refuses a fleet that this machine cannot hold, before any process starts."""
+"""Refuses a fleet that this machine cannot hold, and limits the requests of one that it can."""
 
 import contextlib
+import math
 import resource
 from pathlib import Path
 
@@ -11,23 +12,35 @@ from fedpace.errors import InputError
 from fedpace.simulation.fleet.device import MAX_CONCURRENT_REQUESTS
 
 # Measured with the built-in tasks; see journal/process-fleet.md. A device holds its own data.
-_PROCESS_BYTES = 14 << 20
+_PROCESS_BYTES = 20 << 20
 _DEVICE_BYTES = 32 << 10
-# A request in progress holds the base weights, the update and its encoding.
+# A request in progress holds the base weights, the update, its encoding and uvloop's TLS buffer.
 _MODEL_COPIES_PER_REQUEST = 3
-# At most this share of the devices is assumed to send requests at the same time.
+_CONNECTION_BYTES = 256 << 10
+# A fleet is refused unless this share of its devices can send requests at the same time.
 _BURST_SHARE = 1 / 8
+# Further requests may use this share of the memory that then remains.
+_SPARE_MEMORY_SHARE = 1 / 2
 _DESCRIPTORS_PER_PROCESS = 3
 _GIB = 1 << 30
 
 
 def estimate_memory_bytes(process_count: int, device_count: int, model_bytes: int) -> int:
-    request_count = min(process_count * MAX_CONCURRENT_REQUESTS, device_count * _BURST_SHARE)
-    return int(
-        process_count * _PROCESS_BYTES
-        + device_count * _DEVICE_BYTES
-        + max(request_count, process_count) * _MODEL_COPIES_PER_REQUEST * model_bytes
-    )
+    request_count = _count_burst_requests(process_count, device_count)
+    process_bytes = _PROCESS_BYTES + request_count * _estimate_request_bytes(model_bytes)
+    return process_count * process_bytes + device_count * _DEVICE_BYTES
+
+
+def compute_request_limit(process_count: int, device_count: int, model_bytes: int) -> int:
+    """Return the number of concurrent requests per process that fits into the available memory.
+
+    On saturated cores, requests take so long that every device would have one in progress.
+    """
+    required_bytes = estimate_memory_bytes(process_count, device_count, model_bytes)
+    spare_bytes = _SPARE_MEMORY_SHARE * max(_get_available_memory_bytes() - required_bytes, 0)
+    spare_count = int(spare_bytes / process_count / _estimate_request_bytes(model_bytes))
+    burst_count = _count_burst_requests(process_count, device_count)
+    return min(burst_count + spare_count, MAX_CONCURRENT_REQUESTS)
 
 
 def check_capacity(process_count: int, device_count: int, model_bytes: int) -> None:
@@ -51,6 +64,14 @@ def check_capacity(process_count: int, device_count: int, model_bytes: int) -> N
     process_limit = resource.getrlimit(resource.RLIMIT_NPROC)[0]
     if process_limit != resource.RLIM_INFINITY and process_count >= process_limit:
         raise InputError(f"{fleet} exceed the process limit: `ulimit -u` is {process_limit:,}")
+
+
+def _count_burst_requests(process_count: int, device_count: int) -> int:
+    return min(math.ceil(_BURST_SHARE * device_count / process_count), MAX_CONCURRENT_REQUESTS)
+
+
+def _estimate_request_bytes(model_bytes: int) -> int:
+    return _CONNECTION_BYTES + _MODEL_COPIES_PER_REQUEST * model_bytes
 
 
 def _get_available_memory_bytes() -> int:

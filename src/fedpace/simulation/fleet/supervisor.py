@@ -17,7 +17,7 @@ from fedpace.deployment.sources import create_admin_client, create_gateway_clien
 from fedpace.errors import InputError, UnavailableError
 from fedpace.protocol.labels import LabelSet
 from fedpace.simulation.devices import DeviceFactory
-from fedpace.simulation.fleet.capacity import check_capacity
+from fedpace.simulation.fleet.capacity import check_capacity, compute_request_limit
 from fedpace.simulation.fleet.device import FleetClock
 from fedpace.simulation.fleet.pool import FleetProcesses
 from fedpace.simulation.fleet.reports import (
@@ -55,7 +55,9 @@ def run_fleet(
 ) -> FleetResult:
     """Run to the end, and check every receipt. `on_time` gets the fleet time of each sample."""
     task = create_task(scenario.task, scenario.seed)
-    check_capacity(process_count, scenario.device_count, 4 * task.schema.size)
+    model_bytes = 4 * task.schema.size
+    check_capacity(process_count, scenario.device_count, model_bytes)
+    request_limit = compute_request_limit(process_count, scenario.device_count, model_bytes)
     _check_schema(connection, scenario, task)
     if labels := DeviceFactory(scenario, task).get_labels():
         asyncio.run(_store_labels(connection, labels))
@@ -76,6 +78,7 @@ def run_fleet(
                 range(index, scenario.device_count, process_count),
                 max(process_count / _REPORTS_PER_SECOND, 0.1),
                 max(_CONCURRENT_LOOKUP_COUNT // process_count, 1),
+                request_limit,
             )
             for index in range(process_count)
         ]

@@ -11,9 +11,7 @@ from collections import Counter
 from dataclasses import dataclass
 from multiprocessing.connection import Connection as Pipe
 from pathlib import Path
-from typing import Any
 
-import aiohttp
 import psutil
 import uvloop
 
@@ -22,6 +20,7 @@ from fedpace.client.retry import RetryPolicy, TransientError
 from fedpace.client.transport import create_session
 from fedpace.deployment.connection import load_connection
 from fedpace.errors import FedpaceError
+from fedpace.runtime.loop_errors import log_loop_error
 from fedpace.simulation.devices import create_devices, format_cohort_name
 from fedpace.simulation.fleet.device import DeviceHost, FleetClock, SimulatedDevice
 from fedpace.simulation.fleet.model_cache import ModelCache
@@ -41,6 +40,7 @@ class WorkerConfig:
     device_indexes: range
     report_interval_seconds: float
     concurrent_lookup_count: int
+    concurrent_request_count: int
 
 
 def run_worker(pipe: Pipe, config: WorkerConfig) -> None:
@@ -56,18 +56,13 @@ def run_worker(pipe: Pipe, config: WorkerConfig) -> None:
             pipe.send(WorkerFailure(str(error)))
 
 
-def _report_loop_error(loop: asyncio.AbstractEventLoop, context: dict[str, Any]) -> None:
-    # aiohttp 3.14 abandons its writer task if a connection closes just before the headers of an
-    # `Expect: 100-continue` request. The request itself fails too, and the client retries it.
-    if not isinstance(context.get("exception"), aiohttp.ClientConnectionResetError):
-        loop.default_exception_handler(context)
-
-
 async def _run_devices(config: WorkerConfig, pipe: Pipe) -> WorkerResult:
-    asyncio.get_running_loop().set_exception_handler(_report_loop_error)
+    asyncio.get_running_loop().set_exception_handler(log_loop_error)
     scenario, connection = config.scenario, load_connection(config.admin_directory)
     task = create_task(scenario.task, scenario.seed)
-    host = DeviceHost(scenario, task, ModelCache(config.cache_directory, 4 * task.schema.size))
+    cache = ModelCache(config.cache_directory, 4 * task.schema.size)
+    request_slots = asyncio.Semaphore(config.concurrent_request_count)
+    host = DeviceHost(scenario, task, cache, request_slots=request_slots)
     uses_tls = any(url.startswith("https:") for url in connection.urls)
 
     def count_retry(_: TransientError) -> None:
