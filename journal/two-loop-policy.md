@@ -92,6 +92,9 @@ Running the property tests, and `fedpace-3`'s own behavioural tests, under the n
 | Divergence if every job was partial | 1 / √`work_fraction` scaled a job beyond the stability limit | The scaling is relative to the median job |
 | Faulty firmware stopped training for good | The model diverged until every upload exceeded `max_update_norm`, so no step ran | After a worse trial, a tenfold growth of the updates restarts training |
 | A burst lowered the job rate | Its delays became the round trip | Late updates count once they have kept arriving |
+| 15,000 updates, younger than the discount's horizon, doubled a converged candidate's loss | They replaced the full window | A batch that does not recur is discounted by the square of its excess count. Its excess weight, tried first, left a rise of 4.6% |
+| A tensor of ones with a low local rate did not learn | Its updates were taken for weight decay | Only unequal values can count as decaying, as under `fedpace-3` |
+| Equal updates froze a block for good | The covariance held only rounding errors, whose squares underflowed the guard in Gram-Schmidt and zeroed the basis | The matrix is scaled by a power of two first |
 | On a real cluster at 20 times real time, 250 honest updates were refused as non-finite or too large | Probably the wait for the fleet's launch, which counted as version 0's age, so the newest jobs looked slow | That wait is discarded. With a late launch in the simulator, refusals went from 698 and 1,056 to 0, and the served loss from 0.06 to 0.02 |
 
 Simulations had missed the last one because their fleets start at time 0. My first guess, too large a first radius, did not reproduce it.
@@ -129,7 +132,7 @@ These are of the build before the decay. Scale: the two-hour screening score on 
 | From the first build: a prior stiffness of 1 instead of 0.5 | | 1.31 against 1.20 on 11 cases | Taken |
 | From the first build: the correction fades where the recent lag exceeds the slow one | | 1.03 against 1.13 on 15 cases | Not taken. It helped most cases, and broke two with local Adam |
 
-The job rate, the deadline, the participation weight and the drift rule were not ablated. The package still has 113 named constants, of which 26 are the pace's and about 30 are indexes, buffer sizes and numerical guards. **The goal of 20 is missed.**
+The job rate, the deadline, the participation weight and the drift rule were not ablated. The package still has 115 named constants, of which 26 are the pace's and about 30 are indexes, buffer sizes and numerical guards. **The goal of 20 is missed.**
 
 ### Small fleets
 
@@ -137,7 +140,7 @@ The job rate, the deadline, the participation weight and the drift rule were not
 
 ### Final checks
 
-Each ran once, on seed 1, after the last change of the formulas. The four fleet-scale tasks scored 10.7, 2.7, 1.6 and 2.4. The 35 small cases with losses scored 0.64 against 0.70 for release 0.3.0, so **the goal of being no slower there is missed**. `embedding-4` ended at 1.17 times plain FedBuff's loss, and `adapter-3` at 1.02.
+Each ran once, on seed 1, before the rules for bursts and for tensors of equal values. The four fleet-scale tasks scored 10.7, 2.7, 1.6 and 2.4. The 35 small cases with losses scored 0.64 against 0.70 for release 0.3.0, so **the goal of being no slower there is missed**. `embedding-4` ended at 1.17 times plain FedBuff's loss, and `adapter-3` at 1.02.
 
 ## Not built
 

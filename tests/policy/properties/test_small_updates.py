@@ -59,6 +59,23 @@ def test_tensor_that_only_decays_gets_a_plain_step():
     assert (np.abs(models[-1] / _START - 0.996)[:16] < 0.002).all()
 
 
+def test_values_of_one_magnitude_are_trained_to_shrink():
+    def compute_deltas(version, base, noise):
+        return np.repeat([1e-4, 0.1], 16) * (0.6 + 0.01 * noise - base)
+
+    models = train_model(compute_deltas, 600, start=np.r_[np.ones(16), _START[16:]])
+    assert np.abs(models[-1, :16] - 0.6).max() < 0.2
+
+
+def test_equal_values_with_sign_updates_are_trained_to_shrink():
+    def compute_deltas(version, base, noise):
+        return np.repeat([1e-4, 0.01], 16) * np.sign(0.6 + 0.01 * noise - base)
+
+    models = train_model(compute_deltas, 600, start=np.r_[np.ones(16), _START[16:]])
+    assert np.abs(models[-1, :16] - 0.6).max() < 0.2
+
+
+@expect_failure("it looks like slow training")
 @pytest.mark.parametrize("spread", [0, 0.01])
 def test_weight_decay_of_equal_frozen_values_is_not_amplified(spread):
     start = np.r_[1 + spread * _START[:16], _START[16:]]

@@ -29,17 +29,19 @@ def test_slow_devices_get_their_whole_share_of_the_optimum():
     )
 
 
-def test_burst_of_old_updates_barely_moves_the_model():
+@pytest.mark.parametrize("seconds", [1.0, 54.0])
+def test_burst_of_old_updates_barely_moves_the_model(seconds):
     fleet = create_cold_fleet(name=NAME)
-    error = fleet.train(400, elapsed_seconds=54.0, **DEVICES)[1, -1]
+    error = fleet.train(400, elapsed_seconds=seconds, **DEVICES)[1, -1]
+    interval = fleet.result.pace.minimum_interval_seconds
     for _ in range(3):
-        fleet.publish_version(np.full(5000, 400), elapsed_seconds=54.0, **DEVICES)
-    errors = fleet.train(60, elapsed_seconds=54.0, **DEVICES)[1]
+        fleet.publish_version(np.full(5000, 400), elapsed_seconds=seconds, **DEVICES)
+    assert fleet.result.pace.minimum_interval_seconds < 2 * interval
+    errors = fleet.train(60, elapsed_seconds=seconds, **DEVICES)[1]
     # The loss is the squared error plus the squared noise of 0.2.
     assert errors.max() ** 2 + 0.04 < 1.01 * (error**2 + 0.04)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it counts as a gateway's batch")
 def test_burst_with_an_admitted_delay_does_not_undo_a_drift():
     fleet = create_cold_fleet(name=NAME)
     fleet.train(260, **DEVICES)

@@ -6,6 +6,7 @@ The indexes refer to the factors' eigenvectors, which subspace iteration tracks 
 et al., 2024). A side without a basis has a diagonal factor.
 """
 
+import math
 from collections.abc import Sequence
 from functools import cache
 from typing import NamedTuple
@@ -124,7 +125,9 @@ def _refine_basis(
     """Return the basis after one step of subspace iteration, and `matrix` in that basis."""
     diagonal = matrix.diagonal()
     ridge = _RIDGE * sum_values(diagonal) / len(matrix) * np.eye(len(matrix))
-    rotation = orthonormalize_rows((matrix + ridge)[np.argsort(-diagonal, kind="stable")])
+    # Equal updates leave only rounding errors, whose squares would vanish beside TINY.
+    rows = np.ldexp(matrix + ridge, -math.frexp(float(diagonal.max()))[1])
+    rotation = orthonormalize_rows(rows[np.argsort(-diagonal, kind="stable")])
     refined = multiply_matrices(basis, rotation.T) / _UNIT
     # One Newton-Schulz step keeps the rounding errors of many refinements from adding up.
     gram = multiply_matrices(refined.T, refined)

@@ -11,7 +11,7 @@ from itertools import accumulate, compress, pairwise
 
 import numpy as np
 
-from fedpace.model.arithmetic import compute_dot, compute_norm
+from fedpace.model.arithmetic import compute_dot, compute_norm, sum_values
 from fedpace.model.schema import Shape, Vector
 from fedpace.policy.blocks import Block, create_blocks
 
@@ -55,8 +55,10 @@ def _is_trained(values: Vector, update: Vector) -> bool:
     if not update.any():
         return False
     square = compute_dot(values, values)
-    # Every update of a single value is a multiple of it.
-    decay = min(0.0, compute_dot(update, values) / square) if square and len(values) > 1 else 0.0
+    # Training also shrinks values of one magnitude alike, such as a new normalization's scales.
+    total = sum_values(np.abs(values))
+    are_unequal = total * total < (1 - _DECAY_TOLERANCE) * len(values) * square
+    decay = min(0.0, compute_dot(update, values) / square) if are_unequal else 0.0
     limit = _DECAY_TOLERANCE * compute_norm(update) + _ROUNDING_TOLERANCE * math.sqrt(square)
     return compute_norm(update - np.float32(decay) * values) > limit
 

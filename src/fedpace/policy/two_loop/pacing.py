@@ -32,7 +32,7 @@ _MAX_JOB_MULTIPLE, _MIN_JOB_MULTIPLE, _DECAY_ROUND_COUNT = 200.0, 8.0, 40.0
 _MIN_NOISE_COUNT, _MAX_NOISE_COUNT = 32.0, 64.0
 _DEADLINE_SHARE, _DEADLINE_AGE_SHARE = 0.6, 1 / 64
 _DEADLINE_NOISE_MULTIPLE, _MIN_DEADLINE_COUNT, _MAX_DEADLINE_COUNT = 8.0, 100.0, 4096.0
-_VERSION_WINDOW, _MAX_JUMP_RATIO, _SLOW_QUANTILE = 20, 4.0, 0.9
+_VERSION_WINDOW, MAX_JUMP_RATIO, _SLOW_QUANTILE = 20, 4.0, 0.9
 
 
 class Delays(NamedTuple):
@@ -73,7 +73,7 @@ def advance_delays(delays: Delays, batch: UpdateBatch, timing: Timing, options: 
     share = 2 / (min(count, 2 * _VERSION_WINDOW - 1) + 1)
 
     def blend_value(mean: float, value: float) -> float:
-        return mean + share * (min(value, _MAX_JUMP_RATIO * mean or value) - mean)
+        return mean + share * (min(value, MAX_JUMP_RATIO * mean or value) - mean)
 
     slowest = compute_dot(values, values) / sum_values(values)
     slow_share = min(

@@ -7,7 +7,7 @@ import numpy as np
 
 from fedpace.model.arithmetic import Float64Array, sum_rows
 from fedpace.policy.interface import StepContext, UpdateBatch
-from fedpace.policy.two_loop import pacing, weighting, windows
+from fedpace.policy.two_loop import bursts, pacing, weighting, windows
 from fedpace.policy.two_loop.clock import Clock, Timing, advance_clock
 from fedpace.policy.two_loop.curvature import compute_contrast
 from fedpace.policy.two_loop.options import Options
@@ -33,6 +33,7 @@ class HeaderState(NamedTuple):
     usual: weighting.WeightingState = weighting.WeightingState()
     recent: windows.RecentWindow = windows.RecentWindow()
     full: windows.FullWindow = windows.FullWindow()
+    batch_times: Float64Array = np.empty(0)
 
     @property
     def age_seconds(self) -> float:
@@ -57,6 +58,7 @@ def plan_version(
     state: HeaderState, context: StepContext, batch: UpdateBatch, options: Options
 ) -> Plan:
     clock, timing = advance_clock(state.clock, context, batch, options.admitted_delay_seconds)
+    earlier_delays = state.delays
     delays = pacing.advance_delays(state.delays, batch, timing, options)
     is_current = context.version - batch.staleness >= state.start_version
     state = state._replace(
@@ -71,8 +73,11 @@ def plan_version(
     discount = weighting.compute_discount(timing.now - timing.base_times, horizon)
     late_discount = weighting.compute_discount(timing.now - timing.base_times, usual_seconds)
     participation = weighting.compute_participation(state.usual, batch, usual_seconds / 2)
+    batch_times, weights = bursts.discount_burst(
+        state.batch_times, earlier_delays, timing, participation * discount * late_discount
+    )
     full, full_shares, slow_shares = windows.advance_full_window(
-        state.full, timing, participation * discount * late_discount, horizon / 2
+        state.full, timing, weights, horizon / 2
     )
     round_count = state.age_seconds / (state.recent.lag_seconds or state.age_seconds)
     recent, recent_shares = windows.advance_recent_window(
@@ -90,7 +95,7 @@ def plan_version(
     update_weights = np.array([full_scale * full_shares, recent_shares, *contrasts]) * scaling
     samples = _compute_sample_weights(delays.version_count, batch.norm) * (clipping > 0)
     return Plan(
-        state._replace(full=full, recent=recent),
+        state._replace(full=full, recent=recent, batch_times=batch_times),
         timing,
         np.vstack([update_weights, clipping * (np.arange(len(scaling)) == 0), samples]),
         np.array([slow_shares, recent_shares, *contrasts]),
