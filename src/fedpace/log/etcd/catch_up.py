@@ -136,6 +136,7 @@ class CatchUp:
         await verify_records(gateway, leader)
         settled = await self._changes.isolate_pair(current, others)
         reach_failpoint("gate.after_remove")
+        self._restart_timeout()
         member_id = await self._changes.add_learner(settled, voter, others)
         reach_failpoint("gate.after_add")
         # etcd compares its `--initial-cluster` with the list of either peer.
