@@ -11,13 +11,17 @@ from fedpace.serving.sample import Response
 from fedpace.serving.state import Invitation, Observation, ServingGate
 from tests.serving.test_probes import DEVICE_COUNT, ProbedFleet
 
+_FEW_NORMS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="six devices per arm do not show that norms fall"
+)
 
-def create_arms(*, others_slope=0.0, cluster_loss=None, cluster_norms=(1.0, 1.0, 1.0)):
-    """A fifth of 60 devices per arm have a cosine of -0.8, and the others a deviation of 0.05."""
+
+def create_arms(*, others_slope=0.0, cluster_loss=None, cluster_norms=(1, 1, 1), arm_size=30):
+    """A fifth of each arm's devices have a cosine of -0.8, and the others a deviation of 0.05."""
     generator, arms = np.random.default_rng(0), []
     for arm, cluster_norm in enumerate(cluster_norms):
         arms.append([])
-        for index in range(60):
+        for index in range(arm_size):
             is_member = index % 5 == 0
             norm, cosine = (cluster_norm, -0.8) if is_member else (1.0, others_slope)
             observation = Observation(
@@ -41,8 +45,13 @@ def test_cluster_that_holds_the_gain_does_not_bias_the_typical_slope(options):
 
 @pytest.mark.parametrize(
     "options",
-    [{"others_slope": -0.3}, {"cluster_loss": 10.0}, {"cluster_norms": (8.0, 5.0, 2.0)}],
-    ids=["shared_gain", "large_losses", "falling_norms"],
+    [
+        {"others_slope": -0.3},
+        {"cluster_loss": 10.0},
+        pytest.param({"cluster_norms": (8.0, 5.0, 2.0)}, marks=_FEW_NORMS),
+        {"cluster_norms": (8.0, 5.0, 2.0), "arm_size": 60},
+    ],
+    ids=["shared_gain", "large_losses", "falling_norms", "falling_norms_of_large_arms"],
 )
 def test_cluster_of_a_valid_minority_is_not_contested(options):
     assert not estimate_arm_slopes(create_arms(**options)).is_contested
