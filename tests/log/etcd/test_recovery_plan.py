@@ -155,3 +155,15 @@ def test_only_fingerprints_of_one_attempt_show_divergence():
     statuses = {"a": create_status("old", 18), "b": create_status("new", 19)}
     assert find_diverged_pairs(statuses | {"c": create_status("new", 19)}) == set()
     assert find_diverged_pairs(statuses | {"c": create_status("new", 20)}) == {frozenset("bc")}
+
+
+@pytest.mark.parametrize(
+    ("is_verified", "keeps_data"), [(False, False), (None, True), (True, True)]
+)
+def test_second_of_two_voters_starts_empty_after_a_failed_verification(is_verified, keeps_data):
+    reports = {
+        "a": create_report(3, 50, is_verified=True),
+        "b": create_report(3, 50, is_verified=is_verified),
+    }
+    members = [EtcdMember(1, (), name) for name in reports]
+    assert choose_second_member("a", reports, members, "ab", set(), 0) == ("b", keeps_data)

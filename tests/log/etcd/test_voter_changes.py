@@ -11,7 +11,7 @@ from fedpace.log.etcd import membership
 from fedpace.log.etcd.roster import read_roster_file
 from fedpace.log.ledger_log import Manifest
 from tests.support.etcd_cluster import NAMES, EtcdCluster
-from tests.support.etcd_damage import start_on_full_disk
+from tests.support.etcd_damage import shift_applied_index, start_on_full_disk
 from tests.support.waiting import poll_until, wait_until_async
 
 
@@ -61,6 +61,16 @@ async def test_pair_restarts_with_an_old_disk_and_the_removed_voter_returns(clus
     assert read_stored_names(cluster, "node1") == ["node1", "node2"]
     cluster.start_nodes("node3")
     await cluster.verify_recovery()
+
+
+async def test_pair_restarts_with_a_database_on_which_etcd_hangs(cluster):
+    cluster.kill_nodes("node3")
+    await cluster.remove_voter("node3")
+    await cluster.append_records(5)
+    cluster.kill_nodes("node1", "node2")
+    shift_applied_index(cluster.get_directory("node2").snapshot_directory / "db", 1 << 40)
+    cluster.start_nodes("node1", "node2", TEST_START_TIMEOUT_SECONDS="8")
+    await cluster.verify_recovery(["node1", "node2"])
 
 
 async def test_former_voters_do_not_impersonate_the_cluster(cluster):
@@ -241,3 +251,16 @@ async def test_roster_regains_the_removed_voter_that_a_cold_start_needed(cluster
     cluster.kill_nodes("node2")
     cluster.start_nodes("node2")
     await cluster.verify_recovery()
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a full disk stores no larger roster")
+async def test_removed_voter_replaces_a_full_disk_of_the_pair_in_a_cold_start(cluster):
+    cluster.kill_nodes("node3")
+    await cluster.remove_voter("node3")
+    cluster.kill_nodes("node1", "node2")
+    start_on_full_disk(cluster, "node2")
+    cluster.start_nodes("node1", "node3")
+    await cluster.wait_for_status(
+        "node1", lambda status: status.is_running or "only node=node1 has" in status.reason
+    )
+    assert (await cluster.read_status("node1")).is_running

@@ -183,6 +183,13 @@ def choose_second_member(
     ]
     if names := [name for name in usable_names if reports[name].is_verified]:
         return _rotate_names(names, rotation_count)[0], True
+    if is_verified and len(reports) < VOTER_COUNT:
+        # Damage that only makes etcd hang is never proved, and no third node can be tried instead.
+        usable_names = [
+            name
+            for name in usable_names
+            if reports[name].is_verified is None or not reports[name].has_free_space
+        ]
     other_names = [name for name in reports if name != first_name and reports[name].has_free_space]
     if names := [name for name in other_names if name not in usable_names]:
         # The least useful log is discarded. An interrupted attempt then chooses the same again.
