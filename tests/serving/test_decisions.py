@@ -285,3 +285,14 @@ def test_requests_past_the_usual_latency_count_as_lost_unless_too_many(modulus, 
     ]
     driver.run_trial(600, check_in_seconds=1)
     assert (driver.gate.decision_count > decision_count) == is_decided
+
+
+def test_cohort_that_withheld_a_candidate_does_not_consent_by_going_offline():
+    region = create_validators(200, "region", cohort="region")
+    driver = GateDriver(FLEET[:300] + region, build_loss(lambda item: 1.3 if item.cohort else 0.7))
+    assert driver.run_trial(1200).group == "cohort:region"
+    # Noisy losses leave the region's last few reports without a significant trend.
+    driver.gate.groups["cohort:region"].changes.clear()
+    driver.validators = FLEET[:300]
+    assert driver.run_trial(1500).group == "cohort:region"
+    assert driver.served_versions == [0]

@@ -144,10 +144,14 @@ def get_max_latency(gate: ServingGate, settings: ValidationSettings) -> float:
 def find_silent_regressing_group(
     gate: ServingGate, estimates: dict[str, Estimate], tolerance: float, since_seconds: float
 ) -> str | None:
-    """A group that was getting worse until `since_seconds` or later must show that it is not."""
+    """A group that was getting worse until `since_seconds` or later must show that it is not.
+
+    Its latest reports can be too few to show that, so a refusal by the last trial counts too.
+    """
+    refusing_names = [item.group for item in gate.decisions[-1:]]
     for name, history in gate.groups.items():
         is_silent = name not in estimates and history.time_seconds > since_seconds
-        if is_silent and _is_regressing(history, tolerance):
+        if is_silent and (name in refusing_names or _is_regressing(history, tolerance)):
             return name
     return None
 
