@@ -83,6 +83,7 @@ Each file records one design decision: the problem, every option with its number
 - [The transport between nodes](peer-transport.md)
 - [The two-loop policy](two-loop-policy.md)
 - [The validation gate](validation-gate.md)
+- [Throughput before release 0.4.0](throughput-0.4.0.md)
 - [Tuning the baselines](baseline-tuning.md)
 - [Validation, deadlines and compact transfers in the clients](client-features.md)
 - [Verifying in parallel](parallel-verification.md)
