@@ -98,3 +98,16 @@ Every run is listed, with seed 1. **Steal time came in cycles of 4 s:** about 2 
 | The same, with a timeout of 5 s for comparisons | `slow_nodes` | 6 | | | **Stopped** in its fourth fault, to free the cores. Three slow nodes were detected in 3 to 4 s, and no role moved while all were slow. No history was checked |
 
 **Two old disks behind a partition form a second cluster.** All three first voters had been replaced. Two returned from early copies, and the third had stopped first, so none knew a later voter. They served version 10 beside the real cluster's 160, and went on after the partition had healed. That exceeds the [fault bound](voter-membership.md), since no reachable node could reveal it. The run was first named `voters.two_old_disks`; it now runs only by name, and that name has the same disks with a working network. A cold start has since asked the spare nodes first, and a voter that learns of three other voters exits.
+
+## `unusable_voters` with voter replacement
+
+All four failed on `56c2dfdf`, since a voter that is stopped or paused to make it lag is now removed.
+
+| Scenario | Cause | Change | Rerun |
+|---|---|---|---|
+| `applied_index` | **A defect.** One of two voters had a database on which etcd hangs, and each cold start kept it | It starts empty beside a verified member (`b1ca8144`). The scenario is unchanged, and now has two voters | Passed, 19,162 acknowledged |
+| `full_disk` | Two voters remained, and one had no space. That [stays open](../docs/known-issues.md#availability) | The third lags with blocked etcd ports, which keeps its vote, and is killed afterwards | Passed, 50,594 |
+| `catch_up` | The leader was one of two voters. The harness's exception left it stopped, so the export failed too | The same block replaces the long pause or partition | Passed, 50,535 |
+| `damaged_snapshot` | The removed member rejoined empty, without a snapshot | The same, and then the pause | **Failed** once, then passed, 27,489 |
+
+In that failure, the lagging member needed no snapshot, presumably because a queued message outlasted the block. The lag now counts from the leader's index after 10 s. A run of three at once on saturated cores was stopped, and so was one of `catch_up` before that correction.

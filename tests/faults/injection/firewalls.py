@@ -3,6 +3,7 @@
 import contextlib
 import functools
 import signal
+from collections.abc import Iterator
 
 from fedpace.deployment.node_files import load_node_config
 from fedpace.server.directory import NodeDirectory
@@ -33,8 +34,7 @@ def restart_firewalled_coordinator(cluster: Cluster) -> None:
     coordinator, stalled = cluster.voters[0], cluster.generator.choice(cluster.voters[1:])
     with (
         cluster.record_fault("partition_coordinator", coordinator),
-        _drop_connections(cluster, coordinator, _ETCD_PORTS, is_inbound=False),
-        _drop_connections(cluster, coordinator, _ETCD_PORTS, is_inbound=True),
+        block_etcd_ports(cluster, coordinator),
     ):
         coordinator.stop()
         coordinator.start()
@@ -44,6 +44,16 @@ def restart_firewalled_coordinator(cluster: Cluster) -> None:
             cluster.supervise_nodes(RECOVERY_DEADLINE_SECONDS, RECOVERY_DEADLINE_SECONDS)
             stalled.send_signal(signal.SIGCONT, "etcd")
         require_publication(cluster)
+
+
+@contextlib.contextmanager
+def block_etcd_ports(cluster: Cluster, node: Node) -> Iterator[None]:
+    """The node's supervisor still answers, so it keeps its vote unless a spare node runs."""
+    with (
+        _drop_connections(cluster, node, _ETCD_PORTS, is_inbound=False),
+        _drop_connections(cluster, node, _ETCD_PORTS, is_inbound=True),
+    ):
+        yield
 
 
 def _drop_connections(

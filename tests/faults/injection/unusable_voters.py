@@ -1,4 +1,8 @@
-"""One voter is far behind or removed, while another's etcd database or disk is unusable."""
+"""One voter is far behind or removed, while another's etcd database or disk is unusable.
+
+A stopped or paused voter is removed within seconds. One that must lag and still vote therefore
+falls behind with its etcd ports blocked, and is stopped or paused only then.
+"""
 
 import asyncio
 import contextlib
@@ -26,6 +30,7 @@ from tests.faults.injection.faults import (
     get_failpoint_faults,
     restart_nodes,
 )
+from tests.faults.injection.firewalls import block_etcd_ports
 from tests.faults.injection.node import Node, Part
 from tests.faults.injection.sequences import (
     RAFT_LAG_ENTRY_COUNT,
@@ -37,8 +42,9 @@ from tests.support.etcd_damage import shift_applied_index
 
 _Result = TypeVar("_Result")
 
-# The leader queues 512 messages for a silent member, most with one entry.
-_QUEUED_ENTRY_COUNT = 1500
+# A leader's stream to a silent member times out after 5 s. It then queues one message with all the
+# entries up to that time, which can still arrive after the partition.
+_QUEUEING_SECONDS = 10.0
 _REPEATED_ENTRY_COUNT = 200
 _LOAD_TIMEOUT_SECONDS, _CALL_TIMEOUT_SECONDS = 600.0, 60.0
 
@@ -74,12 +80,10 @@ def catch_up_from_one_voter(cluster: Cluster, *, is_partitioned: bool) -> None:
     lagging, *others = cluster.shuffle_voters()
     snapshot_count = _count_needed_snapshots(lagging)
     with contextlib.ExitStack() as stack:
-        if is_partitioned:
-            stack.enter_context(cluster.record_fault("partition_node", lagging))
-            stack.enter_context(cluster.cut_off_node(lagging))
-        else:
-            stack.enter_context(_pause_node(cluster, lagging))
-        _wait_until_snapshot_is_needed(cluster, lagging, others)
+        with _partition_member(cluster, lagging):
+            _wait_until_snapshot_is_needed(cluster, others)
+            if not is_partitioned:
+                stack.enter_context(_pause_node(cluster, lagging))
         leader, third = _sort_leader_first(others)
 
     def has_needed_snapshot() -> bool:
@@ -107,8 +111,9 @@ def spread_damage_by_snapshot(cluster: Cluster, *, is_cold_start: bool) -> None:
     """
     lagging, *others = cluster.shuffle_voters()
     with contextlib.ExitStack() as pauses:
-        pauses.enter_context(_pause_node(cluster, lagging))
-        _wait_until_snapshot_is_needed(cluster, lagging, others)
+        with _partition_member(cluster, lagging):
+            _wait_until_snapshot_is_needed(cluster, others)
+            pauses.enter_context(_pause_node(cluster, lagging))
         leader, third = _sort_leader_first(others)
         pauses.enter_context(_pause_node(cluster, leader, "server", "spread_damage"))
         record = _call_member(leader, _read_head_record)
@@ -154,10 +159,14 @@ def start_without_reserve(
         copy_live_disk(cluster, other)
     kind = f"crash_at:{rejoin_failpoint}" if rejoin_failpoint else "kill_node"
     with cluster.record_fault(kind, third):
-        third.stop()
-        cluster.supervise_nodes(3, 4)
-        if not rejoin_failpoint:
-            wait_for_raft_lag(cluster, third, other)
+        if rejoin_failpoint:
+            third.stop()
+            cluster.supervise_nodes(3, 4)
+        else:
+            with block_etcd_ports(cluster, third):
+                cluster.supervise_nodes(3, 4)
+                wait_for_raft_lag(cluster, third, other)
+                third.stop()
         with cluster.record_fault("kill_two_nodes", full, other):
             other.stop()
             cluster.supervise_nodes(0.3, 0.3)  # If `full` is the leader, it gets the newest log.
@@ -187,6 +196,12 @@ def start_without_reserve(
 
 
 @contextlib.contextmanager
+def _partition_member(cluster: Cluster, node: Node) -> Iterator[None]:
+    with cluster.record_fault("partition_node", node), block_etcd_ports(cluster, node):
+        yield
+
+
+@contextlib.contextmanager
 def _pause_node(
     cluster: Cluster, node: Node, part: Part = "all", kind: str = "pause_all"
 ) -> Iterator[None]:
@@ -198,8 +213,9 @@ def _pause_node(
             node.send_signal(signal.SIGCONT)
 
 
-def _wait_until_snapshot_is_needed(cluster: Cluster, lagging: Node, others: list[Node]) -> None:
-    index = lagging.read_raft_index() + _QUEUED_ENTRY_COUNT + RAFT_LAG_ENTRY_COUNT
+def _wait_until_snapshot_is_needed(cluster: Cluster, others: list[Node]) -> None:
+    cluster.supervise_nodes(_QUEUEING_SECONDS, _QUEUEING_SECONDS)
+    index = max(node.read_raft_index() for node in others) + RAFT_LAG_ENTRY_COUNT
     _wait_for_load(
         cluster,
         lambda: all(node.etcd_directory.read_snapshot_index() > index for node in others),
