@@ -111,3 +111,15 @@ All four failed on `56c2dfdf`, since a voter that is stopped or paused to make i
 | `damaged_snapshot` | The removed member rejoined empty, without a snapshot | The same, and then the pause | **Failed** once, then passed, 27,489 |
 
 In that failure, the lagging member needed no snapshot, presumably because a queued message outlasted the block. The lag now counts from the leader's index after 10 s. A run of three at once on saturated cores was stopped, and so was one of `catch_up` before that correction.
+
+## The 44 scenarios that share cores
+
+Source `56c2dfdf`, seed 1, eight at a time on 26 cores, beside other work. **34 passed and ten failed,** among them the four above. Both `firewalls` scenarios and `channels` passed. None of these six was rerun, and none lost or changed an update:
+
+| Failed | Check | Steal time | Reading |
+|---|---|---|---|
+| `embedded_disk` | 12: 3.4% of the check-ins timed out | 1% | In the first eight seconds, while eight scenarios started and the node kept publishing. The cause was not established |
+| `import` | 5, by 1.2 s, and 12 | 18% | Its timeouts began within two seconds of those of the next row's two scenarios, so the host probably stalled |
+| `future_clock.cluster`, `future_clock.embedded` | 12 | 31, 32% | |
+| `moved_voters` | 12: 1.1% | 34% | |
+| `lost_validations` | Its own minimum: 22 trials after a lost request, of 33 | 25% | Not examined. The gate's handling of lost requests has changed |

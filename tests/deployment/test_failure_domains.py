@@ -160,7 +160,7 @@ def test_second_domain_is_added_and_thinned_without_a_refusal_or_a_loss(start_cl
     for name in ("node4", "node5"):
         cluster.start_node(name)
     run_fedpace("node", "wait", directory)
-    # A node that was the first to start stood in for the other, and deletes that copy later.
+    # The first node to start can stand in for the other, and deletes that copy later.
     wait_until(lambda: len(list_copies(cluster, payload) & {"node4", "node5"}) == 1)
     (name,) = list_copies(cluster, payload) & {"node4", "node5"}
     (other_name,) = {"node4", "node5"} - {name}
