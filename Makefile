@@ -8,7 +8,7 @@ INSTALL := $(BIN)/python -m pip install --quiet --disable-pip-version-check -c r
 PYTEST := $(BIN)/python -m pytest --numprocesses auto --maxprocesses 20 --dist worksteal
 export PATH := $(CURDIR)/.tools/bin:$(PATH)
 
-.PHONY: help demo demo-cluster test test-external test-all lint format fault-test fuzz-etcd \
+.PHONY: help demo demo-cluster test test-external test-all lint format docs fault-test fuzz-etcd \
 	benchmark-throughput benchmark-burst benchmark-policy benchmark-scheduling \
 	benchmark-validation check-membership lock etcd external-programs fault-programs
 
@@ -39,6 +39,9 @@ lint: .venv/dev.stamp ## Check formatting, lint, types and import layers
 format: .venv/dev.stamp ## Format the code
 	$(BIN)/ruff check --fix-only .
 	$(BIN)/ruff format .
+
+docs: .venv/runtime.stamp ## Generate the reference pages from the source
+	$(BIN)/python scripts/generate_reference.py
 
 fault-test: fault-programs ## Inject faults under load; about 20 minutes on 16 cores
 	@$(BIN)/python -m tests.faults $(ARGS)

@@ -7,7 +7,7 @@ groups:
         for: 1m
         labels: {severity: page}
         annotations:
-          summary: "{{ $labels.instance }}: {{ $labels.code }}; see docs/runbooks.md"
+          summary: "{{ $labels.instance }}: {{ $labels.code }}; see docs/guides/runbooks.md"
       - alert: FedpaceNodeDown
         expr: up{job="fedpace"} == 0
         for: 5m
@@ -19,7 +19,7 @@ groups:
         for: 15m
         labels: {severity: ticket}
         annotations:
-          summary: "{{ $labels.instance }}: {{ $labels.code }}; see docs/runbooks.md"
+          summary: "{{ $labels.instance }}: {{ $labels.code }}; see docs/guides/runbooks.md"
       - alert: FedpaceUpdatesRejected
         expr: >
           sum by (instance) (rate(fedpace_updates_total{outcome!="applied"}[30m]))

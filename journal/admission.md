@@ -65,3 +65,25 @@ No simulated week ran to its end. Two runs of the small autoencoder at 120,000 d
 | cc58ef1 | 849,000 | 1.9 | 18 MB |
 
 Only the policy changed between them. In the second, the job rate rose again several times up to about hour 17, reaching 15 per second or more, with no drift in the data. The likely cause is that the drift test takes a passing disturbance of the training weights, or the outage's burst, for a drift. It is not fixed. Restarting only when the policy's own drift test agrees is the first thing to try.
+
+## The rules in release 0.4.0
+
+The policy sets a job rate for the whole fleet. Each node admits a check-in with the probability
+that gives this rate. While check-ins approach or exceed it, each node logs its count of them every 10 s, so the
+rate holds with an uneven spread over the nodes, with a node down, and across restarts. Until the
+first count is logged, and before format 3, a node assumes an even spread.
+
+| Phase | Default policy's job rate |
+|---|---|
+| The first three round trips | At most 10 per second |
+| Learning | 200 times the noise scale per round trip, with the noise scale bounded to 32 to 64 |
+| Converging | The multiple decays with a time constant of 40 round trips, down to 8 |
+| After a drift | The multiple starts again. A drift is a threefold rise of the mean update's squared norm, over several versions |
+
+- A fleet that checks in less often than the job rate is never limited, and neither is a burst of
+  2,000 check-ins.
+- A device that is not drawn is told to wait, longer the more check-ins exceed the rate, and at most
+  18 hours. The mean wait starts at 30 minutes or less, and grows by at most 30 minutes per hour.
+  That saves the bytes of check-ins, and gives devices about equal chances however often
+  they would check in. Speed plays no part in the draw.
+- A device that has not contributed for three times its expected wait is always admitted.

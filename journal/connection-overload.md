@@ -13,7 +13,7 @@ With TLS, an embedded node on one core was offered 1,600 new connections/s for 2
 | Oldest first, with a deadline | Every served client waits for the whole deadline, and a burst delays every later check-in |
 | **Accept everything, start the newest, close the rest after 1.5 s** | Chosen. Plain HTTP gets a prepared 503; TLS gets no handshake |
 
-Only the last was built. A few connections start per iteration of the event loop, so requests in progress have priority without any estimate of the capacity. [Performance](../docs/performance.md) has the results.
+Only the last was built. A few connections start per iteration of the event loop, so requests in progress have priority without any estimate of the capacity. [Performance](../docs/reference/performance.md) has the results.
 
 ## What failed
 

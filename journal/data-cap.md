@@ -50,3 +50,48 @@ At 4.2 KB, 1,500 check-ins a month would take 6 MB of a 10 MB budget. That is wh
 - The map from model name to upstream reads `$uri`, which differs in the subrequest. The URL is now computed before it, and the test routes through the map.
 
 The cache saves a node the bytes of a download, but not the request: each one still costs a token check.
+
+## The rules in release 0.4.0
+
+### Data cap
+
+A check-in stores nothing, so the ledger learns of a device's traffic with its accepted updates:
+the payload, the downloads that it reports, and an estimate of the protocol's overhead (4.2 KB per
+request and 1/16 of each body). Check-in keeps each part of the traffic within a share of the cap:
+
+| Share | Traffic | How |
+|---|---|---|
+| 60% | What the ledger has counted, plus the next job, or the next validation and those since the device's last update | The device waits. A quarter is available on the first day, and the rest accrues over the month |
+| 20% | Inference weights | `inference_interval_seconds` is raised |
+| 10% | Check-ins | `retry_after_seconds` is raised, also for a paused upload. Retries during an outage slow to the same interval |
+| 10% | Retries, the download after a rollback, and abandoned jobs since the device's last update | A reserve |
+
+After 8 failed attempts for each node, or 24, the Python and C clients wait at least 16 s, and double
+that up to the check-in's `retry_interval_seconds` or a day. So a device can return as late as the
+outage was long: at a cap of 10 MB by up to 3.1 hours, and as much again for each node that is still
+down, or twice that while nodes answer offset queries. Each lost upload body after the first halves the
+next one. From the second corrupt download on, the delay grows until such downloads fit the check-ins'
+share, which is a week for 200 KB under 10 MB. A restarted client does not know the cap until a check-in succeeds, so its delay is about
+a fifth of the outage's duration: about 120 attempts in a month, again after each restart.
+
+A device that announces `validation` trains only once the cap would also allow it a validation
+instead, so that jobs never use up what the gate needs. That does not apply if one validation takes
+over 30% of the cap.
+
+The coordinator cannot limit a device that ignores these intervals, or that keeps starting jobs
+and never uploads an update. It remembers unreported validations for the last 4,096 devices asked.
+Firmware from before the `compact` feature chooses its own inference
+downloads, which are not counted. A long certificate chain raises the overhead. Keep the carrier's
+own limit as the last resort. A cap too low for one float32 job or one validation on the first day
+is refused.
+
+A device hears of a rollback at its next check-in. The check-ins' share makes a waiting device wait
+at least 3.1 hours under a cap of 10 MB, and ten times as long under a tenth of that.
+
+### Cached downloads
+
+`/weights/{version}/{digest}` never changes, so [`deploy/nginx.conf`](../deploy/nginx.conf) caches
+it, and serves ranges from the cache. For every request it first asks a node's `/authorization`
+whether the token is valid and the version is retained, so revocation and erasure hold for cached
+weights too. nginx deletes a cached file an hour after its last use. Nodes send
+`Cache-Control: private`, which keeps any other shared cache from storing weights.

@@ -69,3 +69,71 @@ At commit a8667dc, seed 1; the held-out cases were run once.
 | Held-out, compact transfers instead of deadlines | 0.978 | 0.51 | 4 of 20 |
 
 Rounding to 16 bits has as many slow outliers as deadlines do, which suggests that most are noise. No run with more seeds has confirmed that. The gain of the built-in tasks does not carry over: by the rule above, noisy tasks keep almost whole jobs, and a job of at most 16 samples cannot be cut at all.
+
+## The rules in release 0.4.0
+
+A model cannot improve faster than its slow devices report. The *round trip* is the 90th percentile
+of the recent delays from a version to the arrival of its updates. The default policy's deadline is
+the longest of:
+
+- 0.6 round trips. A delay that shorter training does not remove, such as a radio window, thus
+  raises the deadline instead of cutting work in vain.
+- The time in which eight times the *noise scale* of updates arrive, from 100 to 4,096. The noise
+  scale is the number of updates whose mean is half noise. A small fleet or a noisy task is limited
+  by its data, and keeps whole jobs.
+- 1/64 of the time since the start or the last drift. A settled model gets whole jobs, which give
+  the most samples per byte.
+
+A pause, downtime, a late launch or an outage of the whole fleet is subtracted from the delays that
+span it. A gap of up to `admitted_delay_seconds` counts, as a radio window, if it recurs.
+Updates later than both that option and three round trips are a burst, and are measured only if they
+keep arriving for as long as the option. Uploads that `max_staleness` refuses slow the pace.
+
+Until the first update, the deadline is 120 s. A device uploads what it has trained, and reports its
+share of the usual job. A late update is accepted like any other.
+
+## Samples that an update shows
+
+An update from few samples shows those samples. In the first layer of the built-in autoencoder's
+update on 100 Swiss households (ResidentialEnergyConsumption, by Hopf, Weigert, Weinig and Staake), this
+share of the days has a weight column that correlates with it above 0.95, with no attack at all
+([`experiments/sample_recovery.py`](../experiments/sample_recovery.py)):
+
+| Samples in the job | 1 | 4 | 8 | 12 | **16** | 24 | Days that the job did not use |
+|---|---|---|---|---|---|---|---|
+| Days that can be read off | 100% | 99% | 77% | 45% | **30%** | 18% | 1 to 6% |
+
+The default of 16 is past the steep part. It is no guarantee: an attacker who optimizes can recover
+more, also from a whole job, and payloads stay in the history. A lower minimum makes deadlines more
+effective.
+
+## Results of release 0.2.0
+
+These figures are from release 0.2.0.
+`make benchmark-scheduling` measures them on the virtual clock, with the defaults and one seed. It
+takes several core-hours; `ARGS="woodmere"` selects a part. A single case varies by about 30%.
+
+| Measure | Goal | Result |
+|---|---|---|
+| Speed-up from deadlines in `correlated` and `all_slow`, built-in tasks | 2.5× | **1.9×** (0.97 to 2.9) |
+| The same on the 20 held-out cases | 2.5× | **1.05×**; 6 of 40 runs are over 10% slower, the worst 0.45× |
+| The same in their own fleets and in `radio_window` | None over 10% slower | 0.99×; **7 of 40** are, the worst 0.53× |
+| Speed-up from compact transfers, held-out cases | No harm | 0.98×; **4 of 20** are over 10% slower. The worst final loss is 9% higher |
+| `woodmere`: hours to the 12-hour target | 0.5 | **1.15**; release 0.1.0 takes 1.5 |
+| Bytes to that target, with all overhead | 30× fewer | **20×**: 8.6 GB against 172 GB |
+| Time over that with all devices and float32, which takes 140 GB | 1.15 | 1.10 |
+| Loss of slow-only classes over their loss at independent speeds | 1.5 | **1.65 to 1.93** |
+| Bytes per meter and month | 10 MB | **No whole week was measured.** About 18 MB, extrapolated from 36 hours |
+
+- Deadlines help where a job's duration limits training, as for the autoencoder. Most held-out
+  tasks gain nothing.
+- The job rate can restart without a drift. That happened several times in those 36 hours, so set
+  a data cap or a fixed `job_rate_per_second` where bytes matter.
+
+The speed-up of `fedpace-3` over tuned baselines on the held-out cases, with validation and one seed:
+
+| Who has deadlines and compact transfers | Cold start | Pretrained |
+|---|---|---|
+| Neither | 0.72× | 1.35× |
+| The policy | 0.68× | 1.25× |
+| Both | 0.74× | 1.38× |

@@ -47,7 +47,7 @@ downtime delays it. Status reports that, and the operator can confirm the downti
 ## What stays
 
 Headers and validation reports stay in the sealed ledger, with device identifiers. Erasing them would need
-rewritten seals and pages, and late retries need the receipts. `docs/privacy.md` says so.
+rewritten seals and pages, and late retries need the receipts. `docs/guides/privacy.md` says so.
 
 ## An upload that follows a pass
 

@@ -84,3 +84,34 @@ own process made, and reads any other.
 ## A scrub's buffers
 
 The test of flat memory failed once with 11 MB of growth, and an older commit showed the same peak at another version. The scrubber held one 2 MiB buffer while it allocated the next, and the heap stayed fragmented until its next trim. The peak above the baseline was 12.6 MB; 6.7 MB with the buffer freed first; and 4.8 MB with reads of 1 MiB or of 512 KiB. The reads are now 1 MiB.
+
+## The rules in release 0.4.0
+
+### Writes and reads
+
+- A write counts once two holders in two failure domains have fsynced it and the file's directory entry. The writer need not be one of them.
+- A failed write or fsync is never counted, and the writer moves to a new file.
+- A payload file goes to the writer's next two working nodes in a ring that alternates between failure domains. With equal domains, every node holds the files of three writers. Any file gets further holders if its working ones are not enough for a write, or are all in one domain.
+- While a payload's write depends on a failing holder, the others write only after it, so that refused uploads do not fill their disks.
+- A slow third holder may be skipped, and fetches its copy later.
+- Every read verifies the checksum. It tries the local disk, the holders, the archives and then the other nodes, and starts the next source after 0.25 s without progress. While an archive hangs, the nodes are asked again every second. The publisher also searches for a pending payload through the other voters.
+
+### Repair
+
+| Event | What restores three copies |
+|---|---|
+| A node missed a write | It notices when it applies the record, and fetches the copy a second later |
+| A node was down, or has an old or empty disk | At each start it scans the ledger: pending and current data, the seals, then the rest from newest to oldest |
+| A running node was cut off for longer than the log reaches back | It loads the snapshot, and scans the ledger as at a start |
+| A member was removed, or is logged as absent | Every node scans the ledger; rendezvous hashing spreads the copies over the present nodes |
+| A copy is corrupt | The first read or the scrubber finds it, and it is fetched again |
+
+A repair writes only bytes that have the extent's checksum. A node deletes a file of which it is no longer a holder once every holder has read back all of the file's retained extents, if the placement has not changed meanwhile.
+
+A copy counts as corrupt, and raises `disk_errors`, if its range has no hole and cannot be read back with its checksum. Otherwise it counts as missing. Where blocks exceed 4 KiB, so does a range that starts or ends with 4 KiB of zeros.
+
+Only a checksum proves a copy. The scan at a start therefore reads all of the node's retained data, without a rate limit, while the node serves. Later scans read what the process has not verified yet, the files of failed repairs, and verified ranges that now have a hole. `fedpace node remove` requests such a scan, and `node wait` one of all data.
+
+An embedded node whose SQLite log has lost committed records refuses every start, and leaves `ledger.sqlite` and `ledger.sqlite-wal` unchanged.
+
+After a failed fsync, the page cache can hold a commit that the disk lacks. So a node rewrites and fsyncs SQLite's write-ahead log whenever it opens it, and etcd's latest files before etcd restarts on them.

@@ -200,3 +200,44 @@ Check 30 lacked evidence in many runs: the old default policy took such large st
 | In `failover`, up to 66% of the uploads timed out long after a fault, against at most 4% before the connection queue | Probably handshakes for clients that left before their answer | Fewer connections start while a worker lags |
 
 The seeded `jump_clock` fault had passed with the first two bugs: it needs a forward jump, a restart and a setting that depends on time, together. `future_clock` does that every time.
+
+## The scenarios in release 0.4.0
+
+Nodes have two workers. Devices with and without each feature are mixed. In most scenarios an operator concurrently rolls back, pauses, changes the bound and the policy, revokes tokens and rotates the key.
+
+| Scenario | Faults |
+|---|---|
+| `embedded`, `processes`, `no_workers` | SIGKILL of one, two or all nodes, or of etcd alone; SIGTERM; pauses; clock jumps |
+| `workers` | One worker is killed, crashes during an upload, or is paused, also during a revocation and pruning |
+| `failpoints`, `start_gate` | A crash or pause at each step of upload, publication, sealing, archiving and etcd's start |
+| `pin` | A full restart and a lost disk while a rollback's version is pinned |
+| `channels` | Promotions, aborts and changes of labels, while nodes are killed and paused |
+| `certificates` | Renewal without a restart, then the old certificates' expiry and a crash of each node |
+| `every_failpoint` | A crash at every one of those steps, however long that takes. A test fails if no default scenario requires a failpoint |
+| `lost_disks` | Empty and old disks, and corrupt data and etcd files |
+| `node_wait` | Every disk is lost in turn, as soon as `fedpace node wait` succeeds |
+| `failed_writes`\* | Writes and fsyncs fail, with or without a restart, and a power loss follows. It needs 6 GB of memory |
+| `full_log_disk` | No node can write its log, also during a failover |
+| `firewalls`\* | One port of one node is blocked in one direction; the first voter cannot reach etcd while another stalls |
+| `lost_validations` | Crashes lose validation requests, with the default `report_timeout_seconds` |
+| `network_and_power`\*, `embedded_disk`\* | Symmetric, one-way and single-link partitions; power loss of one or all nodes; full and slow disks |
+| `slow_disks` | A disk does 20 operations/s, or hangs, for longer than the deadline |
+| `unusable_voters`\* | One voter is far behind or removed, while another's etcd database or disk is unusable |
+| `voters`\*† | Nine nodes lose six voters in turn; restarts beside a dead voter; former voters return together with old disks; a flapping link |
+| `sites`\*†, `successive_losses`† | One of two or three domains is destroyed, also 80 ms from the others; seven nodes lose three in turn |
+| `slow_nodes`† | The publisher or etcd's leader gets 300 ms fsyncs, or a tenth of the CPU time; all nodes are slow. It needs `strace` |
+| `membership`, `moved_voters` | Rolling restarts; adding, removing, replacing and moving a node |
+| `archive` | The archive disappears, or is replaced, while nodes restart and disks are lost |
+| `full_size`, `five_nodes`, `twelve_nodes`†, `small_fleet` | Process and disk faults with 200 KB updates, more nodes, or three devices |
+| `pruning`, `erasure`, `data_cap`, `evaluation` | The same with that setting |
+| `future_clock` | A node starts with its clock over a year ahead |
+| `import` | The cluster is moved by `export` and `import`, or recovered from one voter's disk |
+| `client_library`\* | Process faults, partitions and a full disk, with 70% of the sessions in the Python client |
+| `memory` | None while versions accumulate, then restarts |
+| `failover`\*† | One node is killed, paused or cut off at 400 uploads/s |
+| `overload`† | Three nodes share one core, 3,000 sessions/s offer 200 KB updates, and the publisher is killed. It needs 25 GB of disk |
+| `long_history`, `old_disk_hard_case`, `full_disk_cold_start`\* | Only when named: 100,000 versions; a quorum of outdated disks, 20 times; a cold start with two full disks |
+
+\* Needs root, iproute2 and loop devices. † Needs four to eight idle cores. A scenario that lacks either is skipped and listed.
+
+For an installation on other machines, `python -m tests.faults.external --help` shows how to record a history while you inject the faults, and how to check it.

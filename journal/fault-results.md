@@ -74,7 +74,7 @@ In the first run the gate started no trial in the last 130 s, which had both pow
 
 | Promise | Evidence |
 |---|---|
-| The README's five guarantees, and 1 to 16, 18 to 20, 23, 26 and 28 to 30 of [the manual](../docs/guarantees.md) | Both the separate machines and the scenarios |
+| The README's five guarantees, and 1 to 16, 18 to 20, 23, 26 and 28 to 30 of [the manual](../docs/reference/guarantees.md) | Both the separate machines and the scenarios |
 | 17, 21, 22, 24, 25, 27, 31 and 32; a full, slow, old or corrupt disk | The scenarios only |
 | The model's quality: untouched values, learning, the served loss, rare devices, changes of options | `tests/policy/properties/`. Random payloads cannot show them; the histories show only that the gate withholds a worse version, and that a rollback restores the served weights |
 | The upgrade from 0.1.0 | `tests/compatibility/`; no history under faults |

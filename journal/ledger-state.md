@@ -55,3 +55,39 @@ The list of seal descriptors still grew after that, until it was [moved into pag
 ## Options in the log
 
 The ledger first logged a built-in policy by name alone. A history written 10 minutes before a default changed then failed to verify at version 1. Every option is now written into the settings record. A change to the formulas still breaks replay, so a stored history of each release is a test fixture, and such a change needs a new policy name.
+
+## Sizes in release 0.4.0
+
+A *seal* moves the records and the receipts into files, with a snapshot of the state, and the log is then trimmed. A node starts from the last snapshot. A seal is due at 20,000 records, at 1,000 versions, at a million updates, or when the records reach a size that grows with the snapshot:
+
+| Devices | Size of the records, with the default settings |
+|---|---|
+| Up to 10,000 | 1 MiB |
+| 10,000 to 84,000 | 100 bytes per device |
+| 84,000 to 840,000 | `seal_bytes`, 8 MiB |
+| More | 10 bytes per device, even above `seal_bytes` |
+
+A version is sealed within a day. Pruning, erasure and a filling disk bring seals earlier, and a `max_staleness` above 8,000 delays them.
+
+| Part | Size |
+|---|---|
+| A device | 64 bytes in every node's memory, and 56 in each snapshot |
+| An update | About 250 bytes of memory until the first seal after its version. One that stays pending keeps no other in memory |
+| etcd's database | About 1.6 times the largest set of records between two trims; it does not shrink. While a voter is down, a trim waits for four seals |
+
+Performance has the memory and restart time with 40 million devices.
+
+| State on each node | Bound |
+|---|---|
+| Devices | 64 bytes each, in NumPy arrays, and 12 for a device's labels |
+| Unsealed updates and records | A size that follows the number of devices, 20,000 records, a million updates and 1,000 versions |
+| Pending updates | `limits.max_pending_updates` |
+| Version entries | `max_staleness`, plus those not yet sealed |
+| Monitoring history | 256 periods, and the latest events and decisions |
+| Connections | 32,768 per port, divided among the workers, or fewer if the open-file limit is lower |
+| Old versions that are being downloaded | Eight times the number of recent versions: 512 at 200 KB, 16 at 20 MB. The devices of a worker share one copy of each. A download of another old version gets 503 |
+| Upload bodies | `limits.upload_memory_bytes`, then `limits.upload_spool_bytes` on disk. A device has at most two partial uploads, and displaces its own first |
+| Seal descriptors | The last 16 to 32, and at most 16 references per level of a tree of stored pages. A million seals need five levels |
+| File references for garbage collection | 3 × 4,096 buckets, and about 2 KB per start of a node (0.5 KB once archived or pruned) |
+
+Older receipts and versions are in sealed files, and a lookup reads one checksummed bucket of about 64 KiB from each seal that may have the receipt. A node runs eight such lookups at a time, in order for up to 0.75 s of waiting and then the newest first; one that cannot start within 10 s gets 503. Lookups of sealed versions, and reads of old versions' weights, are bounded in the same way. The recent versions (as many as fit 16 MiB, from 2 to 64) and the served weights have their own cache and do not wait for those reads.

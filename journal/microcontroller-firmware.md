@@ -57,3 +57,35 @@ unpack, the Mbed TLS headers 6 s and its source 3 s. The tests take 35 s with tw
 - The link failed on `_sbrk`, although Mbed TLS had its own heap: it still refers to `calloc` as its
   default. The configuration now sets that default to `NULL`, and `_sbrk` stays undefined so that
   no C library heap can appear unnoticed.
+
+## Measurements of the reference firmware
+
+### Maximum fragment length
+
+A TLS record can hold 16,384 bytes, and must fit in the receiver's buffer. With a smaller buffer, check-ins work and every download fails, unless the client negotiates a maximum fragment length (RFC 6066). Nodes honour it. The port requests `fragment_bytes`, and refuses to initialize if `MBEDTLS_SSL_IN_CONTENT_LEN` is lower. For the values up to 4,096, the same holds for `MBEDTLS_SSL_OUT_CONTENT_LEN`.
+
+| `fragment_bytes` | Input buffer | Peak heap | TLS bytes received for a model of 200,360 |
+|---|---|---|---|
+| 512 | 2,048 | 13,692 | 212,223 |
+| 1,024 | 2,048 | 13,760 | 206,539 |
+| **2,048** | 2,048 | 13,692 | 203,697 |
+| 16,384: not negotiated | 16,384 | 28,096 | 201,227 |
+
+Use 2,048. Release 2.28 cannot reassemble a handshake message, so the whole certificate chain must fit in one fragment, and a node's certificate alone takes about 480 bytes. If a proxy ignores the extension, use full-size buffers.
+
+### Memory
+
+These are the bytes that the firmware reports after validating and training (arm-none-eabi-gcc 12.2, `-Os`, hardware floating point). They exclude a TCP/IP stack, which is in the modem.
+
+| | Mbed TLS 2.28.3 | 3.6.6 | Reserved |
+|---|---|---|---|
+| Static RAM, with 66,296 for the trainer | 70,816 | 70,856 | |
+| Heap, high-water mark | 13,760 | 12,712 | 24,576 |
+| Stack, high-water mark | 4,708 | 2,968 | 8,192 |
+| **RAM** | **89,284** | **86,536** | **103,584** with the static RAM |
+| Program flash | 69,868 | 77,176 | |
+| Flash for the served model, the base or candidate, and the update | | | 3 × 204,800 |
+
+The link fails above 128 KB, and a stack overflow is a fault.
+
+The trainer needs 4 bytes for each trainable value, here 16,026, and for each layer's output; `fedpace_get_workspace_count` gives the total. It reads frozen weights from flash for each sample, and uploads zeros for them, so the default policy keeps their bits. Pretrain them, because no meter changes them. With the role `parameter`, a job downloads float32 and uploads int16: 312 KB in all, with TLS. The role `constant` allows compact downloads, but sends frozen values as float32 in both directions, which costs more if they are over half of the model.

@@ -28,3 +28,20 @@ A restore record appended in place would have been one command. It also makes th
 - A copy of the whole installation, `admin/` included, until a device or another copy of `admin/` reports.
 - A restored disk snapshot with fewer than three reporting devices. That raises `old_copy_suspected` only.
 - A copy that lost only pending updates, or only a revocation while `admin/` is on another machine. The next credential command repeats the revocation.
+
+## The rules in release 0.4.0
+
+A restored copy of an embedded node's directory or disk is consistent in itself, so only something outside it can reveal the loss. The runbook has the remedy.
+
+| Evidence | Effect |
+|---|---|
+| `admin/` has a later version, record, revocation or key. The node checks and updates an `admin/` beside its directory; otherwise each command does | The node stops |
+| The archive has a later snapshot of this history, and `node confirm-current` was never run | The node stops |
+| One device returns a signed position that the ledger lacks, also after its numbers were reused | The node stops. A cluster instead skips versions |
+| A position shows a later version than an import with `--keep-version` has | The ledger skips versions |
+| A marker file has another inode number or change time than at the last start, as after a file-level restore, a move or `chown -R` | Status shows the problem for a day, or until `node confirm-current` |
+| A device claims a later version, without a position | Its check-in gets 503, and status shows the problem |
+| In the day after a start, an upload has an unknown digest of a version published since | Status shows the problem |
+| Three devices claim later versions, or the same unknown digest | The ledger skips versions, at most once per start |
+
+A skip republishes the served model under a number above any that the lost history can have, and rejects pending updates and jobs in progress. It needs format 4. Firmware without positions cannot reveal a loss of only pending updates, nor by check-ins one whose version numbers have all been reused: a healthy node gets the same requests.

@@ -92,3 +92,17 @@ Three runs of `e803e0e` at 5,500 uploads/s had waits of 4.4, 4.1 and 4.0 s, and 
 - A standby no longer waits an extra step before it replaces a publisher whose port refuses connections.
 - A deposed publisher no longer runs further steps. That had [no measured gain](publisher-takeover.md#where-it-still-fails).
 - A share is hedged at a quarter of the rate of the step's fastest call. At the fixed 20 MB/s, a hung holder of 1 GB cost 50 s.
+
+## The rules in release 0.4.0
+
+Device requests yield to publication and repair (`server/backpressure.py`). Every node decides from its own copy of the ledger and its own event loops. A version counts as *late* when it is 3 s overdue, plus the last step's duration up to another 3 s.
+
+| Limit | Applies while | Effect |
+|---|---|---|
+| Connections | More arrive than a worker can start: 1 to 8 per iteration of its event loop | The newest start first. One that has waited 1.5 s gets `overloaded`, or with TLS is closed before its handshake. The node logs this, and counts it under `route="connection"` in `fedpace_responses_total` |
+| Requests | A version is late, or the event loop of the ledger process or of this worker has lagged for most of the last 10 s. A queue with a backlog keeps it for up to 20 s longer | Each endpoint starts 16 requests when the loop is idle, and at least every 0.8 s. The newest start first, and one that has waited 16 s gets `overloaded` |
+| Commits | A version is late, and at least 256 updates are pending | Batches of uploads (8 MiB) commit up to 2 s apart. They are unlimited for 1 s after each version, and every 8 s without one |
+
+Health checks, metrics and administration skip the connection queue. With TLS only a client that offers the ALPN name `fedpace-operator` does, as the `fedpace` commands do; let a load balancer's check tolerate several failures. These endpoints have the request limit too, each in its own queue. A policy that holds the GIL counts as lag, and one whose steps always take over 5 s lowers the peak upload rate. A proxy or client needs a timeout of at least 20 s to see the refusal. `fedpace_backpressure_seconds_total` reports the time for which requests or commits were limited, and the node logs `limiting requests`. At the limit of connections, a waiting request whose client has closed its end is refused, which frees its slot.
+
+A node that the ledger has not answered for 2.5 s counts as cut off. It then refuses uploads before their bodies, and check-ins, within 0.7 s.

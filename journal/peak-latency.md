@@ -84,4 +84,4 @@ The new commit was worse in three pairs of four, each time with more retransmiss
 
 The failed runs also found a defect. A complete upload in the spool waited for a memory slot, while one duplicate committed and discarded its entry and another began it again. The first then validated a part of the payload, which gave an internal error, and for other lengths would give a false `digest_mismatch`. The length is now checked after the wait.
 
-[Performance](../docs/performance.md#results) has the current figures.
+[Performance](../docs/reference/performance.md#throughput-and-latency) has the current figures.

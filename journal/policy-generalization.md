@@ -1,6 +1,6 @@
 # A default policy for models that it was not tuned on
 
-[policy-rate-protection.md](policy-rate-protection.md) covers what protects the served model, and [policy-suite.md](policy-suite.md) the cases and baselines. [docs/policy.md](../docs/policy.md#results) has the final figures.
+[policy-rate-protection.md](policy-rate-protection.md) covers what protects the served model, and [policy-suite.md](policy-suite.md) the cases and baselines. [Performance](../docs/reference/performance.md#training-speed) has the final figures.
 
 **The outcome:** the goal of 4× is missed by far. The new policy learns every task that we ran, at 0.8× (cold) to 1.25× (pretrained) of the speed of baselines that were tuned for each held-out task. The previous one was much faster on four tasks, and did not learn many others.
 

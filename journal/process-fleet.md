@@ -40,7 +40,7 @@ After [request admission](http-server.md) was added, the same command ran to its
 
 ## The whole outage
 
-Three runs of `woodmere` with 1,000 processes, validation, deadlines and compact transfers, on one shared machine. [docs/fleet.md](../docs/fleet.md#measured) has the last one's command and results. With its own schedule the policy admits nearly every device at first, which at time scale 20 is about 1,000 cycles a second, so each run fixed the job rate at 2 per fleet second.
+Three runs of `woodmere` with 1,000 processes, validation, deadlines and compact transfers, on one shared machine. [The section below](#runs-of-releases-020-and-030) has the last one's command and results. With its own schedule the policy admits nearly every device at first, which at time scale 20 is about 1,000 cycles a second, so each run fixed the job rate at 2 per fleet second.
 
 | Run | Result |
 |---|---|
@@ -56,3 +56,39 @@ Neither defect had shown on the virtual clock, because both needed the late feed
 In the complete run the training loss still oscillated between 0.05 and 0.15 from version 90 to 500. The same showed in `fedpace simulate demo`, which stalled at 0.030; the policy's later changes brought that to 0.0055. The long run was not repeated with them. Its devices ran up to 86 s late. Its served loss rose once by more than 3%, from 0.0238 to 0.0272 over two samples at 2.8 hours.
 
 **A mistake in the set-up.** `woodmere` has a data cap of 50 MB a month, and under a cap a device that is told to wait waits at least 2,250 s. That is wall time, and the run took 1,710 s, so every device that was turned away once never returned. The fleet made only 157,015 check-ins, 17,655 devices contributed, and the outage held back about 600 jobs instead of thousands. The run shows that receipts and history survive the outage, not how the nodes carry a burst of 15,000. The cap should have been multiplied by the time scale.
+
+## Runs of releases 0.2.0 and 0.3.0
+
+These figures are from release 0.2.0. With the default policy, one run each, on six shared cores of a 32-core virtual machine.
+
+| Run of the `demo` scenario | Time | Versions | Held-out loss, from 0.536 |
+|---|---|---|---|
+| `fedpace simulate demo` | | 200 | 0.0055 |
+| `make demo` | 62 s | 65 | 0.011 |
+| `make demo-cluster` | 61 s | 54 | 0.015 |
+
+No update was lost, and replay reproduced every version. The demo asks for five versions a second, and busy cores publish fewer, so its loss depends on the machine.
+
+### 1,000 processes through a six-hour outage
+
+Measured on a development build of 0.3.0. Three nodes had four shared cores and the fleet six. The job rate is fixed at 2 per fleet second, because those cores cannot carry the policy's own initial rate at 20 times real time.
+
+```sh
+fedpace init site --nodes 3 --scenario woodmere --set scheduling.job_rate_per_second=40 \
+  --set maximum_interval_seconds=180 --set validation.report_timeout_seconds=45 \
+  --set validation.max_reports_per_hour=60000 --set validation.maximum_interval_seconds=1080
+fedpace cluster up site &
+fedpace fleet site --scenario woodmere --processes 1000 --time-scale 20 --set duration_seconds=34200
+fedpace verify site
+```
+
+| 120,000 devices, 9.5 fleet hours, with the whole six-hour outage | |
+|---|---|
+| Acknowledged updates | 64,892; every receipt was `applied`, none lost or altered |
+| Versions that `verify` reproduced | 1,708 of 1,708 |
+| Validation reports; jobs that a deadline ended | 8,724; 24,130 |
+| Served loss | 0.536 to 0.0025; unchanged by the burst, which was up to 1,261 versions stale |
+| Private memory per process | 15 MiB |
+| Disk, three copies | 22 GiB |
+
+This shows that receipts and history survive the outage, not how nodes carry a large burst: the command leaves the data cap unscaled, so only 18,508 devices contributed, and the burst was small. The [journal](process-fleet.md#the-whole-outage) has the conditions of the same run on release 0.2.0.

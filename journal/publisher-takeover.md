@@ -59,3 +59,19 @@ With [backpressure](overload.md), all four scenarios pass at 4 and at 8 busy loo
 
 - **"The 8 s takeover causes the churn."** Most takeovers followed one missed heartbeat.
 - **"The child process for sums halved the versions of the three-node demo."** On a quiet machine, two cores published 161 to 168 versions before it existed, 155 to 166 with it and 131 to 188 without it. The same commit published 44 to 85 while the other cores were busy. The child stayed, for its [own gain](ingest-performance.md#sums-in-a-child-process).
+
+## The rules in release 0.4.0
+
+One of the three voters publishes, seals and evaluates. A standby claims the role when the publisher has failed its heartbeats for 0.3 to 0.6 s plus the last step's duration (at most 3 s, and nothing if its process has stopped), or when a version is 8 s overdue (up to 30 s for a large step). The claim only avoids duplicate work; the state machine accepts at most one child of each version.
+
+The node that loses a step cancels it.
+
+Records carry *ledger time*, which counts only measured time: the kernel's monotonic clock, with suspensions and with downtime within one boot. It is never behind an applied record or a running voter, and no wall clock moves it. *Wall time*, in a cluster the voters' median, may also decrease. A `clock` record holds both. The publisher logs one every minute and after a step of its clock, and any node does at a start after downtime.
+
+| Use | Time |
+|---|---|
+| Pacing, timeouts, the policy, stored records | Ledger time |
+| Status, reports, the dashboard, the data cap's months | Wall time |
+| Erasure | The age by both |
+
+In format 3, ledger time instead jumps to the wall clock at a start after downtime, and the jump is no age.

@@ -33,7 +33,7 @@ Every change since 0.1.0 to `tests/faults/checks/`, to a scenario's limits, and 
 
 ## The upgrade
 
-Release 0.1.0 created each installation, with TLS and an archive, and served 200 devices that used its own Python client in all three encodings. After 30 s and an export, each node was restarted with this release as [the manual](../docs/upgrading.md) says, while the load continued.
+Release 0.1.0 created each installation, with TLS and an archive, and served 200 devices that used its own Python client in all three encodings. After 30 s and an export, each node was restarted with this release as [the manual](../docs/guides/upgrading.md) says, while the load continued.
 
 | Installation | Restart | Receipts | Versions replayed |
 |---|---|---|---|

@@ -109,3 +109,61 @@ layer alone, on one VM with 32 shared cores and one virtual disk under ext4, at 
 We removed or weakened 13 safety conditions, one at a time, in garbage collection, retention, the
 state machine, the writer and the possession check. The tests caught 12. The survivor, an evaluation
 below the pruned version, now has a test.
+
+## The rules in release 0.4.0
+
+### Garbage collection
+
+A node deletes a file when no retained extent lies in it and the ledger no longer accepts a record that refers to it. Data of a write that was never committed therefore stays until its writer restarts, or with an archive or pruning until the writer closes the file. If a node cannot read a seal or a page of seals, it deletes nothing but policy states, and reports `maintenance_failing`. A lost page of pruned or archived seals only keeps every `ledger` file.
+
+With erasure on, a node also handles an unreferenced file whose modification time has expired, or whose records were erased two hours ago. If it is still open, the node fences its writer, which may be down. If it holds live weights or payloads, the node overwrites the rest with zeros.
+
+To bound its memory, a node tracks more than 4,096 retained files in groups of consecutive files, and deletes none of a group while one is needed.
+
+### Archiving
+
+History moves one seal at a time:
+
+1. Each node uploads the extents that it wrote, reads them back, and commits a record. If a node is 30 s late, the next one does its share.
+2. One node reads the `marker-NODE-INCARNATION` object of another node's current incarnation, which shows that the storage is shared. It verifies the checksum of every object of the seal, and uploads a missing, corrupt or unreadable one again. It then commits a record for the whole seal.
+3. Each node reads the unpruned extents of a file from the archives, verifies their checksums, and then deletes the file at once. Pending updates, the current version, the served weights and `ledger` files stay.
+
+An extent that cannot be read, or whose object fails step 3 or a scrub, is logged as an `archive_gap`. The nodes keep its file until the publisher has archived it, or it is pruned. Before format 3, or beyond 1,000 gaps, a node that fails step 3 only keeps its own copy and reports that. Before any object is uploaded again, another node must read a temporary `probe-*` object, which a private copy of the directory lacks.
+
+Erasure deletes an object that starts in an erased seal, unless a retained seal or replay needs it. Weights that replay needs first get their own object, and so do such payloads while erasure is late. A sweep repeats that for all erased seals, after each start and then hourly, or less often if it takes over six minutes. It also deletes objects that no seal names, as after a recovery, once their modification time has expired. Those must be this installation's: an `owner-*` object or a seal names the process that wrote their file. That seal may be only in the archive, where its snapshot names the installation.
+
+### Pruning
+
+```sh
+fedpace config set DIR retention.prune_after_versions=1000
+fedpace config set DIR retention.erase_after_days=29
+```
+
+**Pruning cannot be undone.** The publisher logs a record that names the newest seal at least this many versions or days old, and replay starts from that seal's snapshot from then on.
+
+| | After pruning |
+|---|---|
+| `verify` and `export` | Cover the versions from that seal on |
+| Downloading an older version | 410 `pruned`, except for the served weights |
+| Rolling back to an older version | Refused |
+| Receipts, sealed records and the list of versions | Kept |
+| Pending updates, also those that were pending at the seal | Kept |
+| A model that a later rollback restored | Kept under the rollback's version |
+
+Choose a `prune_after_versions` above the number of versions that appear during a device's slowest download. The disks hold the payloads of about 1.5 × `prune_after_versions` versions, plus two seconds of uploads. Space is reclaimed in whole files, so also allow for the open ones: up to `storage.max_file_bytes` each, for every process that writes to the node. A worker with few uploads can hold back as many full files.
+
+| | `prune_after_versions` | `erase_after_days` |
+|---|---|---|
+| Purpose | Bounds the disks | Lets you promise erasure |
+| With an archive | Waits for it, and deletes nothing from it. Clearing `archive_url` asks for confirmation | Does not wait for archiving, and deletes payloads, models and snapshots from it |
+| A seal is due | Every `prune_after_versions / 2` versions | Every hour, or every tenth of the age if that is shorter |
+
+With both and an archive, pruning by version also waits while an update that was pending at the last erased seal has not expired, as after a long idle period. If erasure is then turned off, its former age applies.
+
+Do not expire the archive's objects with a lifecycle rule: replay needs some that are older than its first version.
+
+### A full disk
+
+At `storage.reserved_disk_bytes` of free space, a node refuses uploads with 503 and takes no payload copies. The reserve is left to the ledger, models and seals, so pending updates are still published. It is at least three times the current version's weights and policy state, which is 2.4 GiB for 11 million parameters. Even with pruning, the seals and the current version keep about four policy states besides that. As any node's disk fills, seals come earlier, so that an archive or pruning has something to remove. Each seal copies the policy state, so an early one waits for as many bytes of payloads, or with an archive until no update is pending. A voter also keeps 128 MiB allocated, so that etcd can start on a disk that something else has filled.
+
+`days_until_full` extrapolates the growth of the node's own files over the last day, from peak to peak. It is empty while they do not grow, and ignores other users of the disk.

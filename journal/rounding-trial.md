@@ -41,3 +41,28 @@ The share of versions with a compact form, in four hours of 200 validating devic
 The cost is the exact arm: one version in 16, and three in four during the first stage, which lasts longer in a noisy fleet.
 
 With sensitive trained values in a shared tensor, FedBuff with reported losses stopped rounding in the first eighth of the run, and its loss never rose. Without losses, it ended at 1.9 times its start: such a value's own update is tiny, and changes no other.
+
+## The rules in release 0.4.0
+
+| Transfer | Encoding | Bytes of float32 |
+|---|---|---|
+| Update | int16, with a scale for each tensor | 1/2 |
+| Training weights | float16 | 1/2 |
+| Inference and candidate weights | float32, unless float16 is exact | All |
+| Running statistics and constants, in both directions | float32 | All |
+
+The coordinator keeps float32 weights, so updates below the precision of float16 still add up. It
+offers a version in float16 only if the rounding error is under a quarter of a typical update's norm,
+and in each tensor under half of that tensor's part. A frozen tensor therefore needs the role
+`constant`, or every download is float32. The ledger logs the compact form's digest, and
+`fedpace verify` checks it.
+
+Single values with smaller updates may be harmless, as an inactive ReLU's weights are, or sensitive.
+The coordinator finds out by comparison: after the first 32 updates it rounds a quarter of the
+versions, and then 15 of 16. If the devices' losses or update norms differ between rounded and exact
+versions, it stops rounding, for at least three times the training so far. Without a
+gate, a value that no update changed is never rounded.
+
+`upload_encoding="int8"` halves the updates again. It is not the default, because it halved the
+speed of training on one of the development tasks. Compare both in a
+simulation of your model first.

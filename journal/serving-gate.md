@@ -116,3 +116,122 @@ The causes, from the trials' logs:
 Not built: overlapping trials. With only slow devices and no deadlines, the served model lags by one to two jobs, and overlap would make that one. It needs each open trial's two models in the step. The gate also did not become one test: it has more rules than before.
 
 A model with running statistics is held while they count as lagging. With a momentum of 0.025, the two-loop policy's moving weights kept that so for three hours, and the hold then lasts up to 256 versions more.
+
+## The rules and figures of the first gate of release 0.4.0
+
+### Decisions
+
+| Decision | Evidence |
+|---|---|
+| `accepted` | An upper confidence bound on the change of the fleet's mean loss is below 0. Or a gain is likelier than not, and the bound rules out a rise of 3%, less what earlier such acceptances may have cost |
+| `worse` | The loss is significantly higher; with validation, by over `max_regression_ratio` |
+| `group_worse` | The mean gains, but the named group loses |
+| `not_better` | A gain is improbable, or too small to detect yet. It accumulates, and a later trial finds it |
+| `too_few_reports` | Fewer than three devices reported, or not all of them if fewer validate, or not those that hold most of the loss |
+| `out_of_bounds`, `no_threshold` | The loss gains, but a detection metric or the lack of a threshold withholds it |
+| `cancelled` | A rollback, a pin, an import, a change of evidence, absent devices, or a newer candidate while slow devices are awaited |
+
+The test is sequential: a trial asks more devices until it can decide. After a series of gains, 12 to 24 reports suffice. Each trial without a gain raises the least sample, to at most 64 validations or 90 probes, and the bound, to 3.3 standard errors.
+
+Requests and reports are ledger records, and every node derives the same decisions from them. The next publication record holds each decision, and `fedpace verify` recomputes it, as well as each probe's weights and slope. `fedpace decisions` lists them, and status names the cause of a hold.
+
+### The sample
+
+Devices count equally, whatever their speed, check-in rate or number of rows.
+
+| Bias | Remedy |
+|---|---|
+| Frequent devices are asked more often | A report counts with its device's gap between jobs, and the devices with the longest gaps must be among the reports |
+| Fast devices answer first | A trial waits until under 8% of its requests are unanswered, beyond the lost ones; with probes and a gain of 50%, under 20%. The fast devices suffice if the slow ones' latest updates or reports favour the candidate too |
+| Requests get lost | Those older than 95% of the latencies count as lost, unless they are too many for chance. So does an unbroken series of validation requests, as after a crash, of at most 2% of the validators |
+| Offline devices do not answer | A census of up to 4,096 devices groups them by the direction and the magnitudes of their updates. While a group has stopped reporting, devices' evidence accepts nothing. After `absence_timeout_seconds`, the group counts as retired |
+| Only some devices validate or report losses | They count if they are 95% of the census, or at least 30 and spread over its groups, judged over successive groupings. Otherwise probes and slopes decide. Without probes, the validators decide however few they are |
+| Reports can be absurd | While they are a minority, these are discarded: non-finite losses, those above 10,000 times the median, and constant validations and error codes. A negative loss is an error code if it is a whole number, or the trial's only negative value |
+
+### Probes
+
+A probe is an ordinary version whose training weights are the served weights, the candidate or their midpoint. Probes take 30% of the jobs at first and in a small fleet, and 5% after 13,000 updates. A device with the `deadline` feature trains only `scheduling.minimum_sample_count` samples on one. Its update is applied with the weight 0, and the policy never sees it.
+
+Each update gives the **slope** of the device's loss toward the candidate, and the three slopes add up to the change of the loss. Slopes are precise, but faulty firmware and long local jobs bias them. Therefore:
+
+- The typical device's slope must not lose a tenth of what the mean gains.
+- If a separate cluster of slopes has most of the gain, as under faulty firmware, the other devices must not lose a hundredth of it. A cluster with large losses, or with large and falling update norms, counts as a valid minority.
+- If devices report training losses, slopes decide until those refute them. In the first hour, if a minority holds most of the loss, or after a harmful candidate, the losses must first confirm a gain, or rule out a rise of 8% over consecutive trials. If under half of the devices report losses, those can only refute.
+- While the ordinary updates' losses are above their lowest level, or lag the gains that slopes have claimed, only the probes' losses can accept. This protects against local Adam, and is waived once the updates' norms have fallen with the loss, as those of gradients do.
+- With running statistics, the losses always have to do that, and no trial starts while the statistics lag.
+
+If probes find four times the served loss, the default policy restarts from the served weights, and the jobs in progress get the weight 0.
+
+### Groups
+
+| Group | Members |
+|---|---|
+| `speed:fast`, `speed:medium`, `speed:slow` | Devices whose validation arrives within 15 s, within 150 s, or later. The time of a report on fewer than 16 rows is scaled up to 16 |
+| `cohort:NAME` | Validating devices that declare the name in `Fedpace-Cohort`. After 16 names, further ones share `cohort:*` |
+| `majority` | The median device. It also withholds a candidate if a minority has 30 times its loss, and fitting that minority has raised its own by 70% |
+
+A speed class or cohort withholds a candidate if it is significantly more than `max_regression_ratio` worse, counting its changes in accepted trials since the last rollback. One that stays below the fleet's loss may give back a quarter of its earlier gains, in relative terms, for a larger gain of the fleet. A trial asks more members of a rare cohort for up to `report_timeout_seconds`, unless the cohort has been improving. A group that withheld the last candidate and then falls silent withholds the next ones for up to four times as long.
+
+### Traffic
+
+A validation costs a device up to two downloads. A device that the data cap does not allow them is not asked. A probe replaces a job, and is downloaded in float32.
+
+The fleet is asked for at most 1,000 validations per *age*, the time since training last made a large gain: 1,000 an hour after one hour, 42 after a day and 6 after a week. A larger fleet is asked for one per three devices, up to 10,000. Beyond that, one small trial runs every `maximum_interval_seconds`. An accepted gain of 20%, a rollback or a change of settings resets the age.
+
+### Other events
+
+| Event | Effect |
+|---|---|
+| Rollback or pin | Its version is served at once, and the running trial is cancelled |
+| Pause | No device is asked, and validation reports are ignored |
+| Restart, or loss of a node | The trial continues; it is part of the ledger state |
+| Pruning and archiving | The served weights and the candidates stay on the nodes |
+| Upgrade from 0.3.0 | That release's checks decide until the format is raised. The running trial is then repeated |
+
+### Silent validators
+
+Under the default policy, probes replace validators that do not report. Without probes, mode `auto` stops gating after a silence, in which downtime and pauses hardly count. Mode `required` never stops.
+
+| Since a validator first checked in | It ends after |
+|---|---|
+| Devices have reported | `validator_timeout_seconds` |
+| Devices were asked, and none has reported | `maximum_interval_seconds`. No check-in then starts it for four times as long, unless a setting changes |
+| No validator has returned to be asked | `maximum_interval_seconds`, doubled for each earlier such end |
+| The last measured candidate was `worse` or `group_worse` | Never. The status reports `validators_silent` |
+
+### In simulations
+
+Every device validates if the task has `validate`; `validation_share` lowers that share, and 0 turns it off. A device declares its scenario cohort. Samples, observers and saved models have the served weights, and `SimulationResult.trials` has the latest decisions.
+
+Scoring a row with both models takes two thirds of the time of training on it, and delays the device's job. If the task has `validation_sample_count`, a device that would need over a minute scores fewer rows, at least four.
+
+### Measured
+
+Both benchmarks run on the virtual clock, with tasks and seeds that the gate's design did not use, except `hazard-3`.
+
+**Delay** (`make benchmark-validation ARGS="delay --no-deadlines"`): the time to the loss that the ungated model holds after 30, 60 and 120 minutes, over the ungated time. The cases have 20,000 to 120,000 devices, and one seed. Losses are sampled every three minutes, and 4 means four or more, or never.
+
+| Case | Validation | First gain | Probes | First gain |
+|---|---|---|---|---|
+| `softmax-independent` | 1.3, 1.15, 1.08 | 15 minutes | 1.3, 1.5, 1.13 | 24 minutes |
+| `convolution-correlated`, whose slow devices have their own data | 1.2, 1.15, 1.05 | 33 minutes | 2.5, 1.25, 4 | 75 minutes |
+| `tokens-mostly_slow` | 1.3, 1.1, 1.05 | 12 minutes | 2.1, 1.1, 4 | 60 minutes |
+| `convolution-all_slow` | 1.3, 1.1, 1.05 | 36 minutes | 3.7, 1.85, 4 | 111 minutes |
+| Geometric mean | 1.15 | | 2.1 | |
+
+After four hours, the loss with probes was 1.00, 1.77, 1.00 and 1.10 times the ungated one, in that order. **With many slow devices, validate.**
+
+**Protection** (`make benchmark-validation ARGS="faults --hours 5"`): the highest ratio of the served loss to an earlier one, on 20 cases with 300 devices and two seeds. A fifth of the devices get the fault at hour 2. Each cell has ten runs.
+
+| Evidence | No fault | Wrong weight decay | Wrong sign |
+|---|---|---|---|
+| Validation | 1.002 | 1.004 | 1.001 |
+| All report losses | 1.003 | 1.000 | 1.000 |
+| A seventh report losses | 1.000 | 1.026 | 1.000 |
+| No losses | 1.000 | 1.025 | 1.034 |
+
+### Evaluation hook
+
+Each evaluation also scores the served weights. If their loss has changed by more than the hook's noise, because its data changed, the best loss changes in proportion. The ledger logs both with the scores, as `best_loss` and, unless it is 0, `loss_noise_ratio`, and the losses of all calls, from which every node and `fedpace verify` recompute the decision. A noisy hook scores a version that it would withhold up to 12 times, and accepts it if every loss is below 12 losses of the served weights. If a call fails, the new version is withheld; the exception is served weights that have no score and on which the hook raises three times, while it scores the new version in between. A change of `evaluation.hook` discards the earlier scores and any candidate of the validation gate. The hook's module is imported again after any change of settings, and after a failure.
+
+`fedpace config set DIR evaluation.hook=` removes the hook. The default policy then keeps the served weights until the gate accepts newer ones. If every copy of them is lost by then, publication stops with `publication_failing` until you restore the file or roll back.

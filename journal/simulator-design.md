@@ -42,3 +42,29 @@ On 537 Swiss households (ResidentialEnergyConsumption, by Hopf, Weigert, Weinig 
 ## Readings files
 
 The header row decides the delimiter, since data rows with decimal commas contain both candidates. A run of 146 variants of three files found three silent misreads, all fixed: reordered reading columns, a spreadsheet's total row taken for a meter, and a no-break space that split one meter in two. An empty scenario file ran the defaults, and is now an error. Dates other than ISO 8601 need `time_format`, because 01/02 is ambiguous.
+
+## How `compare` tunes the baselines
+
+1. Each baseline family is tuned on the scenario's seed, separately for an early and a final target. In a 14-hour scenario these are the best published baseline's losses from hour 4 and from hour 12.
+2. The tuned baselines and the scenario's own policy, untuned, run on the next `--seeds` (5) seeds.
+3. A target is reached when the inference weights' loss stays at or below it for two hours (a seventh of a shorter scenario). Speed-up is the fastest published baseline's time divided by the policy's. After a drift, time counts from the drift. The table has medians over the seeds; for an even count, the worse middle time and speed-up.
+
+*Held loss* is the highest loss in those two hours. *Worst class* is the worst class's loss at their start, so it can be lower.
+
+The command prints a table, or JSON with `--json`, and writes a self-contained HTML report that begins with the result, any warning and the command. `--baselines a,b` selects families, and `--processes` limits the cores. A comparison runs hundreds of simulations: 18 CPU-minutes for a 300-device, six-hour scenario. For a first look, add `--baselines fedbuff_adam --trials 10 --seeds 2`.
+
+The search moves along one parameter at a time for as long as the loss falls, so rates, buffer sizes and deadlines have no grid edge. `--trials` (60) limits the search for each family and target; the weaker families get 15 to 50% of it. The early target's search also reuses the final one's trials. The command warns if the limit stopped a search, because an undertuned baseline flatters the speed-up. Trials are cached in `--cache` (`fedpace-cache`), keyed by scenario, release and a probe of the task.
+
+None has the validation gate. All get the same averaging of inference weights, and all but FedAsync a tuned rate decay and momentum.
+
+| Family | Policy | Also tuned |
+|---|---|---|
+| `fedbuff_adam` | `fedbuff`, or `limited_fedbuff`\* (Papaya's limit on running jobs) | Rate, buffer, discount exponent, staleness bound, second moment, concurrency |
+| `fedbuff_sgd` | `fedbuff` | Rate, buffer, discount exponent, staleness bound |
+| `synchronous_adam` | `synchronous`\*: FedAdam in rounds that refuse late updates | Rate, round size, deadline, second moment, over-selection |
+| `fedstaleweight` | `fedstaleweight`\* with Adam: weight grows with a device's mean staleness | Rate, buffer |
+| `ca2fl` | `ca2fl`\*: corrects by each device's cached update; one model vector per device | Rate, buffer |
+| `fedasync` | `fedasync` | Rate, discount exponent |
+| `fedbuff_orthogonal` | `fedbuff` with the server optimizer of release 0.1.0's default policy. It is not published and sets no target | As `fedbuff_sgd` |
+
+\* Only in the simulator.

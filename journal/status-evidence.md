@@ -47,3 +47,65 @@ Not detected as a rise: devices whose losses are high from their first report. T
 ## Refusals
 
 Each period now counts refusals by reason. A reason is a problem while it outnumbers the accepted uploads, in the shortest window with ten refusals. An hour's window would hide twelve minutes of total refusal behind the 48 before them. Invalid payloads count at once. Other reasons must last five minutes, since each rollback and restart causes some.
+
+## The rules in release 0.4.0
+
+### Losses
+
+| Line | `quality` in JSON | Value |
+|---|---|---|
+| `loss` | `served` | The served weights' loss in the gate's latest trials. Otherwise the hook's score, or the training losses from when those weights were new |
+| `training` | `training` | The mean of up to about 200 of the latest training losses. One high loss can dominate it, which its standard error shows |
+| `by group` | `groups` | `speed:` and `cohort:` from validation reports. `delay:` and `loss:over 3x median` from the latest training loss of each recently active device, in a sample of up to 1,024 |
+
+Means omit losses above 10,000 times the median; the `loss:` group has them. Each trial asks other devices, so compare only the two losses of one trial, which `fedpace decisions` lists.
+
+### Trend
+
+The trend covers the time since the start or the last rollback. The gate's trials decide it. Before their first results, or without a gate, the hook's scores or the training losses do.
+
+| Trend | Meaning | Problem |
+|---|---|---|
+| `unknown` | There is too little evidence | |
+| `improving` | One of the last three trials confirmed a gain by two standard errors. Without trials: the loss has fallen, also in the latter half | |
+| `converged` | There were gains, but none lately. This does not prove an optimum | |
+| `flat` | There was no gain. A model at its optimum looks like this, but so can a fleet whose updates are mostly noise | |
+| `stalled` | The last five candidates were about 50% worse or more, the last 50 updates were rejected, or every upload is refused. Or the loss has not fallen, and the weights stand still or creep in one direction | `training_stalled`, or `requests_refused` |
+| `rising` | The same devices report losses 15% and three standard errors above their earlier ones | `training_stalled`, if the loss has doubled, or without a gate is 25% above its start |
+
+A trial cannot see a loss that rises for both of its models, so `rising` overrides the trials. It compares each sampled device with itself, so slow devices that report late cause no rise, and two devices (1% of a large fleet) cause one only if they double the mean with losses under 10,000 times the median. A loss within 25% of that at the same hour yesterday is a daily cycle; on the first day, a cycle looks like a rise. With under eight devices that have reported twice, windows of all reports are compared instead.
+
+### Holds
+
+The `gate` line, `quality.hold` and `fedpace_gate_hold` say why newer weights are not served, and name the group if there is one.
+
+| Cause | The gate | Problem |
+|---|---|---|
+| `no_candidate` | Has no other weights | |
+| `discovering_devices`, `awaiting_budget` | Waits until the fleet is known, or a trial is due | `served_model_held` after 12 hours without a result |
+| `awaiting_reports`, `slow_devices`, `rare_cohort`, `too_few_reports` | Lacks those reports | The same |
+| `absent_devices` | Waits for devices with distinct data that have stopped reporting | `served_model_held` after 4 hours |
+| `not_better`, `worse` | Withheld the last candidate, as is usual at an optimum | `served_model_held` if three in a row were clearly 5% better |
+| `group_worse` | Withheld it for one group | `group_regressed` if three in a row were better overall |
+
+A pin has its own line, `pin` in JSON, and `fedpace_is_pinned`. Channels and jobs have `rollout` in JSON, `fedpace_canary_version`, `fedpace_canary_devices`, `fedpace_canary_failed_devices`, `fedpace_label_devices`, `fedpace_excluded_devices` and `fedpace_job_failures_total`.
+
+### Abnormal updates
+
+An applied update is abnormal if its norm is one of these:
+
+- At least 10 times the median, and 3 times the highest median since the start or the last rollback.
+- At least twice the median, while the policy gave it 1% of the median weight or less.
+- Zero, or a millionth of the median.
+
+The limits are looser where norms vary widely, as with a classifier that fits many devices perfectly. `status --json` and the dashboard name up to 100 active devices whose last update was abnormal. `abnormal_updates` is raised for three or more, if 2% of the recent updates are abnormal or each has sent three in a row. A fault in most devices becomes the median, and shows only in the loss.
+
+### What is kept
+
+| History | Bound |
+|---|---|
+| Losses, staleness, refusals and counts by delay | The installation's whole life, in 256 periods. An old version's training loss is that of its neighbours too |
+| The sampled devices' losses | Their first and latest, and 48 snapshots from the last 26 hours |
+| Events, and the gate's decisions | The last 50 of each kind, and the last 200 |
+| Refusals | Each node logs its totals every 10 s, which a crash can lose. It keeps its last 20,000 by device until it restarts |
+| Staleness percentiles | Each node's last 50,000 updates |

@@ -47,3 +47,34 @@ Dividing each household's scores by their median gave 0.86 to 1.19% from at most
 
 - Fleets of 1,200 with 16 rows per device and 30% offline had errors near 0.14, and 12 of 13 candidates were withheld. With 20,000 devices the limit of 4,096 requests is barely enough. Asking devices in proportion to their gaps would equalize the weights, and the served version's known threshold could be a control variate.
 - The built-in tasks' recall at one threshold for 1% is under 2%, so they test the rate and not the worth of a detector.
+
+## The rules in release 0.4.0
+
+A candidate that the losses accept stays on trial until it has a threshold, which takes up to 4,096 devices and, at 1%, at least 400 or nearly the whole fleet. It waits four times `validation.report_timeout_seconds` for all but 2% of them. Those validations count in the gate's budget, so versions are served less often. Devices count equally, whatever their number of scores. Up to 2% are ignored as outliers, if their median exceeds the others' threshold for a hundredth of the rate.
+
+| Case | Result |
+|---|---|
+| The gate accepts a version | It has its threshold from its first check-in, in each channel |
+| Too little evidence | The candidate is withheld as `no_threshold`, devices keep the served version, and status says what is missing |
+| A rollback, pin, abort or import | The weights have their own earlier threshold. Those of the last 128 accepted models are kept |
+| Weights without one: the initial model, or a rollback or pin to a version that was never accepted | They are served **without a threshold** until the next trial supplies it, which needs a new candidate and unpaused uploads. Such a version cannot be promoted to a canary stage |
+| The rate changes | The served weights keep their threshold until that trial replaces it |
+
+## False alarms of served versions
+
+False alarms of every served version on 10,000 held-out meters, for a configured 1%. The task is the forecaster with injected anomalies and 16 rows per validation, on the virtual clock. The estimator was designed on the autoencoder, and corrected on another seed of `radio_window`.
+
+```sh
+python -m benchmarks.thresholds correlated 23 --set duration_seconds=36000 \
+  --set "task={name='forecaster',options={hidden_size=32}}"
+```
+
+| Scenario, seed | Devices | Policy | Hours | Versions | `no_threshold` | False alarms | Validations |
+|---|---|---|---|---|---|---|---|
+| `correlated`, 23 | 4,000 | Default | 10 | 6 | 0 | 0.83 to 1.11% | 12,237 |
+| `independent`, 24 | 4,000 | Default | 10 | 5 | 0 | 1.01 to 1.22% | 10,432 |
+| `mostly_slow`, 25 | 4,000 | Default | 10 | 4 | 1 | 0.92 to 1.07% | 13,122 |
+| `radio_window`, 21 | 4,000 | `fedbuff` | 14 | 6 | 0 | 0.83 to 1.05% | 14,619 |
+| `correlated`, 22 | 20,000 | `fedbuff` | 8 | 5 | 1 | 0.83 to 1.22% | 27,673 |
+
+`fedbuff` had a buffer of 100. The first version was served after 1.5 to 2.8 hours. Recall was under 2%, so these runs test the rate and not the detector.

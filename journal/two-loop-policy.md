@@ -145,3 +145,61 @@ Each ran once, on seed 1, before the rules for bursts and for tensors of equal v
 ## Not built
 
 Multi-secant models, device selection by speed, local step counts, a radius that is chosen by experiment, and a curvature fit across versions for fleets in lockstep.
+
+## The rules and figures of the first design
+
+### The default policy
+
+A fast loop learns from the newest updates, which come from fast devices. A slow loop restores the other devices' share. The *lag* is the mean age of the fast loop's base models, and the *age* is the training time. The parts are in [`policy/two_loop/`](../src/fedpace/policy/two_loop/), and the [journal](two-loop-policy.md) has their gains.
+
+| Part | Rule |
+|---|---|
+| Pace | A version needs 4 to 32 updates and an interval of √(q10 · q90) / 32, for those percentiles of the delay. Staleness thus does not grow with the upload rate. A burst of late updates does not change the pace |
+| Refusals | Once `max_staleness` has refused the uploads of 0.5% of the devices, the pace covers jobs of eight times `admitted_delay_seconds`, for a day by default |
+| Weight | The device's gap between jobs over the median gap, so that devices count equally. The discount is flat for ordinary delays, and falls steeply beyond half the age or twice `admitted_delay_seconds` |
+| Bursts | Old updates that arrive together count for almost nothing in the slow loop, unless such batches recur, as behind a gateway |
+| Clipping | At 11 times the median norm, falling to the median with the discount. An update above both four medians and half the weights' norm gets the weight 0 |
+| Fast loop | Updates and their base models are averaged with the weight exp(−their age / T). T balances lag against noise |
+| Slow loop | It adds the mean of all updates minus the fast mean. The curvature, which is regressed from how updates change with their base models, moves that correction to the current model |
+| Step | It starts from the mean base model, so steps do not add up while their feedback is pending. It is whitened, orthogonalized and at most about a Newton step, with a radius of 9 · `learning_rate` · (lag / age)^¾ of each layer's scale, and momentum |
+| Plain step | A multiple of the mean update is added. It reaches distant optima, and is the only step for up to 8 devices |
+| Decay | Removes the growth that the steps' noise gives a layer |
+| Local Adam | If updates look like signs, the radius is up to nine times smaller |
+| Structure | A value that no update has changed keeps its bits, and a frozen tensor does not affect the others. Tensors with equal values and updates stay equal |
+| Restart | If the gate's first trials show three times the served loss, training restarts with a smaller radius. After a worse candidate, it also restarts if the updates grow tenfold |
+| Inference weights | An average over 8% of the age |
+| Drift | A threefold rise of the updates' agreement lowers the age |
+
+### Running statistics
+
+Under every policy, tensors with the role `statistic` or `variance` are a moving average, over about one mean staleness, of (the base version's value + gain · Δ).
+
+| Part | Rule |
+|---|---|
+| Weight | The device's gap between jobs over the median gap, from 0.1 to 16, so that devices count equally. The default policy adds its discount and clipping |
+| Clipping | At ten times the recent median norm of the statistics' updates |
+| Gain | It undoes the firmware's momentum. It starts at 1, and changes once per mean staleness: it doubles, up to 100, while the mean update keeps over ¾ of its size, and falls below ¼ |
+| Lag | A loss from batch statistics does not show it, so probes wait while the mean update is large and the gain rises |
+
+### Cost
+
+With 5 million values, a step takes about 3 s of one core of a busy AMD EPYC VM; the first takes 8 s, and some early ones 6 s. Each version writes its two weight vectors and a state of 7.1 times the model, or at most about 9 for other shapes. Before the gate's first acceptance, after a worse candidate and in a probe, the state has one or two more copies. For millions of values, raise `minimum_interval_seconds` to 30 or more, or use `fedbuff`.
+
+### Results
+
+A speed-up is a tuned baseline's fleet time to a loss, over that of the served model with default settings. **The goal of 4× is missed.** All figures are from the simulator, with one seed.
+
+| Workloads | Speed-up | Worst | Release 0.3.0 |
+|---|---|---|---|
+| Four separately written tasks with 20,000 to 120,000 devices, against FedBuff with about ten tuning trials | 3.2× | 1.6× | 0.85× on two seeds |
+| The 14 [scale cases](../benchmarks/policy/README.md#the-scale-suite) on which it was tuned, with validation | 2.0× | 0.86× | Not measured |
+| 35 development cases with 20 to 3,000 devices that report losses, from random weights | 0.77× | 0.25× | 0.72× |
+| The same, from pretrained weights | 0.48× | 0.25× | 0.68× |
+
+The policy was not tuned on those four, but three of its development problems are modelled on them. Their worst groups ended at 0.58 to 0.92 times the baseline's loss. In two of them, the served loss was at times 6 to 7% above its earlier minimum. On six further small tasks, the policy ended at 0.35 to 0.95 times the loss of plain FedBuff. It has not been run on the [benchmark's](../benchmarks/policy/README.md) held-out sets.
+
+In the small cases, a missed target counts as 0.25×. Their final loss is 4% lower than under release 0.3.0, but the gate's probes serve it later, so let small fleets validate. In the brief's spiral, 99.99% of the updates are applied, the loss falls in every two hours, and slow devices get 62% of the weight for 33% of the uploads.
+
+```sh
+make benchmark-policy ARGS="development spiral --reporting loss --seed-count 1"
+```

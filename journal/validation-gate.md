@@ -75,7 +75,7 @@ The first version was measured end to end on 33 development cases with tuned Fed
 
 ## End to end
 
-[The manual](../docs/validation.md#measured) has the figures for the default policy. They compare two runs, in which the policy also differs, since it uses a cautious rate without validation. Within one run, the served model reached the newest version's loss of one hour 15 to 20% later, and that of three hours 4 to 7% later.
+[The manual](../docs/reference/performance.md#the-gate) has the figures for the default policy. They compare two runs, in which the policy also differs, since it uses a cautious rate without validation. Within one run, the served model reached the newest version's loss of one hour 15 to 20% later, and that of three hours 4 to 7% later.
 
 | Goal | Result |
 |---|---|

@@ -68,3 +68,32 @@ The ledger process allows about 8,000 cycles/s per node. It would be the limit f
 ## Memory
 
 Three nodes with two workers each ran 6,100 versions in 16 minutes, at 60 cycles/s. Once a minute, one or two nodes were paused for 8 to 12 s. The two workers' anonymous memory went from 119 to between 126 and 134 MiB, most of it pages shared with their parent, and was level from version 1,800. The ledger process went from about 104 MiB at version 1,250 to about 125 at version 5,000, and then stayed between 120 and 149. The default `max_staleness` keeps 5,000 version entries, which fits that end of the growth; the cause was not isolated. A forced garbage collection after two pauses freed under 1 MiB, so reference cycles are not the cause.
+
+## The processes in release 0.4.0
+
+```
+devices ──> workers: TLS, HTTP, tokens, downloads, hashing, segment writes ──> peers' workers
+               │ batched calls: check in, admit, commit, any other request
+               v
+            ledger process: state, receipts, refusals, barriers, publication ──> log
+               └──> sum processes, evaluation hook, etcd
+```
+
+| Name in `top` | Count | Job |
+|---|---|---|
+| The command's own | 1 | The ledger process. It alone gives a receipt, a ledger refusal or a check-in answer |
+| `fedpace-worker` | One per core, at a lower priority | Accepts from the shared listening socket, and writes peers' replicas. It forwards every endpoint that it does not know, unchanged |
+| `fedpace-sum` | Up to one per worker, on demand | Sums segments, if the model has 10,000 to 999,999 values |
+| `fedpace-hook` | 1 on the publisher, with an evaluation hook | Runs the hook |
+| `fedpace-fork` | 1 | A copy of the node from before its first thread, from which workers and sum processes are forked |
+
+Without workers, the ledger process runs the same upload code through direct calls.
+
+| Event | Effect |
+|---|---|
+| A worker dies | Its connections close, and another starts after 0.2 s. Partial uploads stay |
+| A worker is paused | It takes no new connection. It is killed after 10 s without CPU time, or 120 s without an answer |
+| The ledger process dies | The kernel kills every child. They hold the data directory's lock until then |
+| A token is revoked, or a version pruned | The ledger process increments a counter in shared memory. A worker reads it for each request, and first fetches the new state if it differs |
+| Payload files are closed for deletion | Each worker has its own files. The ledger process closes only the numbers that all have left, and the state machine ignores a segment in a closed file |
+| A handler violates an invariant, in any process | The node logs it and stops |

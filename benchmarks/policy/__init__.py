@@ -1,1 +1,1 @@
-"""Compares the default policy with tuned baselines on the virtual clock; see docs/policy.md."""
+"""Compares the default policy with tuned baselines on the virtual clock; see README.md here."""

@@ -6,11 +6,11 @@
 
 **Cause.** The policy served the average of its training weights without evidence. It took dozens of steps before slow devices had reported, and its test for an improvement fired on noise.
 
-**Fix.** `fedpace-3` serves a window's average only once the losses of every speed class bound it within 5%; docs/policy.md has the rules. That replaces the reversal and the divergence hold. The status gives the cause of a hold.
+**Fix.** `fedpace-3` serves a window's average only once the losses of every speed class bound it within 5%; the manual of release 0.3.0 has the rules. That replaces the reversal and the divergence hold. The status gives the cause of a hold.
 
 ## Results
 
-docs/policy.md has the current figures. These are of the first design: the 27 pretrained starts, eight hours, seed 2; the design used seed 1. To save time, the policy's matrix products used ordinary floating point.
+docs/reference/performance.md has the current figures. These are of the first design: the 27 pretrained starts, eight hours, seed 2; the design used seed 1. To save time, the policy's matrix products used ordinary floating point.
 
 | Task | Devices report | Runs | Worst peak over the start | Runs above 1.05 | Worst final loss over FedBuff's | Worst class over FedBuff's |
 |---|---|---|---|---|---|---|

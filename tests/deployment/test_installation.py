@@ -173,7 +173,7 @@ def test_every_configuration_key_is_documented(template):
             else:
                 yield prefix + key
 
-    page = (Path(__file__).parents[2] / "docs" / "configuration.md").read_text()
+    page = (Path(__file__).parents[2] / "docs/reference/settings.md").read_text()
     structures = Settings(), load_node_config(NodeDirectory(template / "node1"))
     keys = [key for item in structures for key in list_keys(msgspec.to_builtins(item))]
     assert [key for key in keys if f"`{key}`" not in page and "policy.options" not in key] == []

@@ -1,4 +1,4 @@
-"""Runs the Python examples of docs/clients.md, and the PyTorch example."""
+"""Runs the Python examples of docs/guides/python-client.md, and the PyTorch example."""
 
 import re
 import subprocess
@@ -18,14 +18,14 @@ def run_python(*arguments, directory=None):
 
 
 def test_documented_device_gets_a_receipt(start_cluster, tmp_path):
-    page = (REPOSITORY_DIRECTORY / "docs" / "clients.md").read_text(encoding="utf-8")
+    page = (REPOSITORY_DIRECTORY / "docs/guides/python-client.md").read_text(encoding="utf-8")
     (tmp_path / "installation").symlink_to(start_cluster().directory)
     source = re.search(r"```python\n(.*?)```", page, re.DOTALL)[1]
     assert run_python("-c", source, directory=tmp_path).startswith("DeviceSummary(update_count=1,")
 
 
 def test_documented_calls_upload_an_update(start_cluster):
-    page = (REPOSITORY_DIRECTORY / "docs" / "clients.md").read_text(encoding="utf-8")
+    page = (REPOSITORY_DIRECTORY / "docs/guides/python-client.md").read_text(encoding="utf-8")
     exec(re.findall(r"```python\n(.*?)```", page, re.DOTALL)[1], namespace := {})
     connection = start_cluster(settings=FAST_SETTINGS).connection
     results = iter([(96, 0.5)])

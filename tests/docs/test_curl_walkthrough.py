@@ -1,4 +1,4 @@
-"""Runs the commands of docs/curl.md, and compares their output with the page's."""
+"""Runs the commands of docs/guides/curl.md, and compares their output with the page's."""
 
 import doctest
 import re
@@ -11,7 +11,7 @@ import pytest
 from fedpace.deployment.launcher import LocalCluster
 from tests.support.installations import run_fedpace
 
-PAGE_PATH = Path(__file__).parents[2] / "docs" / "curl.md"
+PAGE_PATH = Path(__file__).parents[2] / "docs/guides/curl.md"
 SEPARATOR = "END_OF_BLOCK"
 
 

@@ -7,7 +7,7 @@ import pytest
 
 from tests.support.protocol_vectors import REPOSITORY_DIRECTORY
 
-PATTERNS = ("*.md", "docs/*.md", "journal/*.md", "benchmarks/**/*.md", "clients/**/*.md")
+PATTERNS = ("*.md", "docs/**/*.md", "journal/*.md", "benchmarks/**/*.md", "clients/**/*.md")
 PAGES = sorted(path for pattern in PATTERNS for path in REPOSITORY_DIRECTORY.glob(pattern))
 
 
@@ -47,12 +47,14 @@ def test_missing_file_and_missing_anchor_are_reported(tmp_path):
     assert list_broken_links(page) == ["page.md#d", "other.md"]
 
 
-@pytest.mark.parametrize("path", PAGES, ids=lambda path: path.name)
+@pytest.mark.parametrize(
+    "path", PAGES, ids=lambda path: str(path.relative_to(REPOSITORY_DIRECTORY))
+)
 def test_relative_links_resolve(path):
     assert list_broken_links(path) == []
 
 
 def test_index_lists_every_page():
     index = REPOSITORY_DIRECTORY / "docs/README.md"
-    names = {path.name for path in index.parent.glob("*.md")} - {index.name}
-    assert names - set(list_relative_links(index)) == set()
+    names = {str(path.relative_to(index.parent)) for path in index.parent.rglob("*.md")}
+    assert names - {index.name, *list_relative_links(index)} == set()

@@ -1,4 +1,4 @@
-"""Checks docs/openapi.yaml and docs/protocol.md against a running node and the wire types."""
+"""Checks docs/reference/openapi.yaml and protocol.md against a running node and the wire types."""
 
 import jsonschema
 import msgspec
@@ -19,7 +19,7 @@ from tests.support.raw_device import (
     create_payload,
 )
 
-DOCUMENT = yaml.safe_load((REPOSITORY_DIRECTORY / "docs" / "openapi.yaml").read_bytes())
+DOCUMENT = yaml.safe_load((REPOSITORY_DIRECTORY / "docs/reference/openapi.yaml").read_bytes())
 SCHEMAS = DOCUMENT["components"]["schemas"]
 OPERATIONS = {
     operation["operationId"]: (method.upper(), path, operation)

@@ -9,7 +9,7 @@ from fedpace.policy.interface import PolicySpec
 from fedpace.policy.registry import create_policy
 from tests.policy.driver import PolicyDriver
 
-PAGE_PATH = Path(__file__).parents[2] / "docs" / "policy.md"
+PAGE_PATH = Path(__file__).parents[2] / "docs/guides/policies.md"
 
 
 def test_documented_policy_loads_by_import_path(tmp_path, monkeypatch):

@@ -55,7 +55,7 @@ def test_import_names_a_lost_policy_state(start_cluster, tmp_path):
 
 def run_runbook_command(cluster, command_index, **replacements):
     """Run one `dd` command on the stopped node, and start the node."""
-    runbooks = (REPOSITORY_DIRECTORY / "docs/runbooks.md").read_text(encoding="utf-8")
+    runbooks = (REPOSITORY_DIRECTORY / "docs/guides/runbooks.md").read_text(encoding="utf-8")
     arguments = [
         re.sub("[A-Z]+", lambda match: replacements[match[0]], argument)
         for argument in re.findall(r"`(dd [^`]+)`", runbooks)[command_index].split()

@@ -231,7 +231,7 @@ def test_every_problem_code_has_a_runbook():
     trend_source = (REPOSITORY_DIRECTORY / "src/fedpace/monitoring/trend.py").read_text()
     codes |= set(re.findall(r'"([a-z]+_[a-z_]+)"', trend_source))
     headings = re.findall(
-        r"^## `(\w+)`", (REPOSITORY_DIRECTORY / "docs/runbooks.md").read_text(), re.M
+        r"^## `(\w+)`", (REPOSITORY_DIRECTORY / "docs/guides/runbooks.md").read_text(), re.M
     )
     assert codes == set(headings)
 

@@ -5,7 +5,7 @@ from typing import Any
 from fedpace.simulation.scenario import load_scenario
 from fedpace.simulation.virtual.engine import run_simulation
 
-PAGE = (Path(__file__).parents[2] / "docs" / "simulation.md").read_text(encoding="utf-8")
+PAGE = (Path(__file__).parents[2] / "docs/guides/simulation.md").read_text(encoding="utf-8")
 
 
 def get_code(language: str) -> str:

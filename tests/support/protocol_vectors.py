@@ -4,7 +4,7 @@ import json
 from pathlib import Path
 
 REPOSITORY_DIRECTORY = Path(__file__).parents[2]
-VECTORS = json.loads((REPOSITORY_DIRECTORY / "docs" / "test-vectors.json").read_bytes())
+VECTORS = json.loads((REPOSITORY_DIRECTORY / "docs/reference/test-vectors.json").read_bytes())
 RESPONSES = {vector["name"]: vector for vector in VECTORS["responses"]}
 # The float32 payload. The vectors' receipts are for this payload and BASE_VERSION.
 PAYLOAD = bytes.fromhex(VECTORS["payloads"][0]["hex"])

@@ -26,7 +26,7 @@ IMMEDIATE_PUBLICATION = (
     "policy.options.discount=constant",
     "minimum_interval_seconds=0",
 )
-PROTOCOL_PAGE = (REPOSITORY_DIRECTORY / "docs" / "protocol.md").read_text(encoding="utf-8")
+PROTOCOL_PAGE = (REPOSITORY_DIRECTORY / "docs/reference/protocol.md").read_text(encoding="utf-8")
 DOCUMENTED_REFUSALS = {
     reason: (int(status), next_action)
     for reason, status, next_action in re.findall(r"\| `(\w+)` \| (\d+) \| `(\w+)`", PROTOCOL_PAGE)
@@ -40,7 +40,7 @@ def create_payload(value: float = 1.0, value_count: int = 64) -> bytes:
 
 
 def assert_refusal(response: Response, reason: str) -> dict:
-    """Check the response against the reason's row in docs/protocol.md, and return its body."""
+    """Check the response against the reason's row in PROTOCOL_PAGE, and return its body."""
     assert response.status >= 400, response.body
     refusal = response.decode_json()
     assert (refusal["status"], refusal["reason"]) == ("refused", reason), refusal

@@ -282,4 +282,6 @@ def _print_status(status: "ClusterStatus") -> None:
     )
     for problem in status.problems:
         typer.secho(f"{problem.code}: {problem.message}", fg="red")
-    typer.echo("docs/runbooks.md has a section for each." if status.problems else "No problems.")
+    typer.echo(
+        "docs/guides/runbooks.md has a section for each." if status.problems else "No problems."
+    )

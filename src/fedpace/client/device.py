@@ -71,7 +71,7 @@ class DeviceOptions(TypedDict, total=False):
     # A forward proxy's URL, or False for none. True (default) follows `http_proxy`, `https_proxy`
     # and `no_proxy`.
     proxy: str | bool
-    retry_policy: RetryPolicy
+    retry_policy: RetryPolicy  # The timeouts and backoff.
     # Called before each retry, for logs and counters.
     on_retry: Callable[[TransientError], None]
     # The largest body of one request or response. Default: a whole model.
@@ -86,9 +86,8 @@ class DeviceOptions(TypedDict, total=False):
     # The output of `fedpace model key`. A check-in then counts only if its inference weights are
     # signed with that key. Default: the client trusts whoever answers.
     model_key: str | None
-    # The versions that the device had installed before it restarted.
-    training_version: int
-    inference_version: int
+    training_version: int  # The training version that was installed before a restart.
+    inference_version: int  # The same for the served version.
     # The client's `position` before the device restarted.
     position: str
 

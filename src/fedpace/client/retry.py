@@ -36,6 +36,7 @@ class RetryPolicy:
     idle_timeout_seconds: float = 60.0
     # The upper bound of the random delay. It doubles each time every node has failed.
     initial_backoff_seconds: float = 0.25
+    # The limit of that doubling, unless a data cap raises it.
     maximum_backoff_seconds: float = 30.0
 
     def __post_init__(self) -> None:

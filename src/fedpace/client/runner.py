@@ -57,14 +57,13 @@ class RunOptions(TypedDict, total=False):
     # Replaces `install`, and also receives that version's threshold, or None while it has none. A
     # change of the threshold alone calls it too.
     install_detector: Callable[[Tensors, int, float | None], object]
-    # Default: "compact", "configuration" and "deadline".
-    # "validation" is announced exactly if `validate` is given.
+    # Default: "compact", "configuration" and "deadline". Leave out "deadline" if `train` cannot
+    # stop early. "validation" is announced exactly if `validate` is given.
     features: Iterable[Feature | str]
     # The least time between two check-ins. Default: 0, so that only the coordinator paces.
     interval_seconds: float
-    # The call returns at the first of these limits. Default: never.
-    update_count: int
-    duration_seconds: float
+    update_count: int  # The call returns after this many updates. Default: never.
+    duration_seconds: float  # The call returns after this long. Default: never.
 
 
 @dataclass

@@ -18,8 +18,9 @@ class DetectionSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True)
     max_relative_error: Annotated[float, msgspec.Meta(gt=0, le=1)] = 0.125
     # The next trial replaces a threshold of this age, since the devices' data drifts.
     refresh_seconds: Annotated[float, msgspec.Meta(gt=0, le=1e9)] = 7 * 86400.0
-    # By the name of a metric: the gate withholds a candidate whose value is outside these.
+    # Lower bounds by metric, as in `minimum.recall`. The gate withholds a candidate below one.
     minimum: dict[str, _Share] = {}
+    # Upper bounds likewise. Up to 8 metrics can be bounded, each from 0 to 1.
     maximum: dict[str, _Share] = {}
 
     def __post_init__(self) -> None:

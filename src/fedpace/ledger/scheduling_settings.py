@@ -11,17 +11,21 @@ _MIN_JOB_RATE_PER_SECOND = 1e-6
 
 
 class SchedulingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    # A number replaces the policy's choice, and 0 switches the limit off.
+    # A number gives every job that deadline. 0: no deadlines.
     deadline_seconds: Literal["policy"] | _NonNegative = "policy"
+    # A number fixes the rate at which the fleet starts jobs. 0: no limit.
     job_rate_per_second: Literal["policy"] | _NonNegative = "policy"
     # No deadline shortens a job below this. Fewer samples are easier to recover from an update.
     minimum_sample_count: Annotated[int, msgspec.Meta(ge=1, le=2**32 - 1)] = 16
-    compact_transfers: bool = True
-    # int8 saves a quarter of a job's bytes. It is not the default because it slows the training of
-    # some models; use it if a simulation of yours does not. See journal/compact-transfers.md.
+    compact_transfers: bool = True  # False recommends float32 in both directions.
+    # "int8" saves a quarter of a job's bytes, but slows the training of some models. Use it if a
+    # simulation of yours shows no harm.
+    #
+    # See journal/compact-transfers.md.
     upload_encoding: Literal["int16", "int8"] = "int16"
+    # The least time between a device's downloads of served weights. A rollback ends the wait.
     inference_interval_seconds: _NonNegative = 86400.0
-    # For each device, in both directions and per UTC calendar month. 0: no cap.
+    # The limit per device and UTC calendar month, in both directions together. 0: no cap.
     monthly_data_cap_bytes: Annotated[int, msgspec.Meta(ge=0, le=10**12)] = 0
 
     def get_deadline(self, pace: Pace) -> float:

@@ -27,12 +27,13 @@ class _Section(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 class RetentionSettings(_Section, frozen=True):
     # A directory that every node can reach, or an s3:// URL. Empty: no archive.
     archive_url: str = ""
-    # Payloads and models this many versions old may be deleted, and can no longer be replayed.
-    # 0: nothing is ever deleted.
+    # Payloads and models this many versions old are deleted from the nodes. 0: never.
     prune_after_versions: Annotated[int, msgspec.Meta(ge=0)] = 0
     # Payloads and models this old are pruned, and deleted from every archive too. 0: never.
     erase_after_days: Annotated[float, msgspec.Meta(ge=0, le=1e6)] = 0.0
-    # Earlier archives that are gone for good, and are neither read nor erased. From format 3 on.
+    # Earlier archives that are gone for good, and are neither read nor erased.
+    #
+    # Format 3 added it.
     retired_archive_urls: tuple[str, ...] = ()
 
     def __post_init__(self) -> None:
@@ -49,32 +50,37 @@ class RetentionSettings(_Section, frozen=True):
 
 
 class RepairSettings(_Section, frozen=True):
-    # A member's copies are rebuilt on other nodes once it has been unreachable for this long. That
-    # ends when it returns, so an early start costs only bandwidth.
+    # An unreachable node's copies are rebuilt, and its vote moves, after this long.
+    #
+    # The rebuild ends when the node returns, so an early start costs only bandwidth.
     rebuild_after_seconds: _Positive = 30.0
     # The same after a clean shutdown, which usually precedes a restart or a reboot.
     rebuild_after_stop_seconds: _Positive = 900.0
 
 
 class EvaluationSettings(_Section, frozen=True):
-    # `module:function` that scores inference weights. Empty: every version is offered.
-    hook: str = ""
+    hook: str = ""  # The `module:function` that scores inference weights.
+    # By how much a version's score may exceed the best one served.
     max_regression_ratio: _NonNegative = 0.05
 
 
 class ValidationSettings(_Section, frozen=True):
-    # When a version needs the devices' evidence to be served. "auto": once one of them validates.
+    # "auto" uses validation once a device offers it, "required" accepts nothing without it, and
+    # "off" asks no device.
     mode: Literal["auto", "required", "off"] = "auto"
-    # Whether probes decide where validators cannot. "auto": under the default policy.
+    # "on" or "off": whether probes decide where validators cannot. "auto": under the default
+    # policy.
     probes: Literal["auto", "on", "off"] = "auto"
-    # By how much a candidate may be worse for one speed class or cohort.
+    # By how much a candidate may be worse for one speed class or cohort, or the median device.
     max_regression_ratio: _NonNegative = 0.02
+    # The fleet's budget of validations. Unused ones accumulate for an hour.
     max_reports_per_hour: _Positive = 3000.0
-    # A decision waits this long for a report. It also scales the speed classes.
+    # The longest wait for a validation; a probe gets six times as long. It also scales the speed
+    # classes.
     report_timeout_seconds: _Positive = 900.0
     # The longest time between the starts of two trials, and the longest trial.
     maximum_interval_seconds: _Positive = 6 * 3600.0
-    # In mode "auto", every version is served again after this long without a report.
+    # In mode "auto", validation ends after this long without a report.
     validator_timeout_seconds: _Positive = 7 * 86400.0
     # Absent devices with distinct data hold the served model for at most this long. 0: never.
     absence_timeout_seconds: _NonNegative = 86400.0
@@ -82,13 +88,20 @@ class ValidationSettings(_Section, frozen=True):
 
 class Settings(_Section, frozen=True):
     policy: PolicySpec = msgspec.field(default_factory=PolicySpec)
+    # An update whose base is more versions old is refused or rejected. Raising it readmits no base
+    # that was already too old.
+    #
     # Even at the fastest pace, an 83-minute job is admitted, so the policy can measure its delay.
     max_staleness: Annotated[int, msgspec.Meta(ge=0, le=1_000_000)] = 5000
+    # An update with a larger Euclidean norm is refused.
     max_update_norm: Annotated[float, msgspec.Meta(gt=0, le=1e30)] = 1e6
-    # Bounds on the interval between versions, whatever the policy asks for.
+    # The least time between versions, whatever the policy asks for.
     minimum_interval_seconds: _NonNegative = 1.0
+    # The longest time for which a pending update waits for a version.
     maximum_interval_seconds: _Positive = 3600.0
-    # The least number of distinct devices in a version; see `fedpace.aggregation.minimum_devices`.
+    # The least number of distinct devices in a version, up to 1,000.
+    #
+    # See `fedpace.aggregation.minimum_devices`.
     minimum_device_count: Annotated[int, msgspec.Meta(ge=1, le=1000)] = 1
     # An update is rejected once the publisher has found no copy of its payload for this long.
     payload_deadline_seconds: _Positive = 3600.0

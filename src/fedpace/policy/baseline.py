@@ -17,14 +17,15 @@ _NonNegative = Annotated[float, msgspec.Meta(ge=0, le=1e12)]
 class BaselineOptions(DiscountOptions, frozen=True, kw_only=True):
     """The defaults switch decay and averaging off, as in the papers."""
 
-    buffer_size: Annotated[int, msgspec.Meta(ge=1)] = 10
+    buffer_size: Annotated[int, msgspec.Meta(ge=1)] = 10  # The updates per version.
     # A partial buffer is published after this long, so that every update is resolved.
     maximum_interval_seconds: Annotated[float, msgspec.Meta(gt=0, le=1e12)] = 60.0
-    learning_rate: Annotated[float, msgspec.Meta(gt=0, le=1e12)] = 1.0
+    learning_rate: Annotated[float, msgspec.Meta(gt=0, le=1e12)] = 1.0  # The server's rate.
     # The rate is divided by sqrt(1 + decay_per_hour * hours of training).
     decay_per_hour: _NonNegative = 0.0
     # The inference weights average over this fraction of the training time so far; 0: no average.
     averaging_fraction: Annotated[float, msgspec.Meta(ge=0, le=1)] = 0.0
+    # The longest period of that average.
     max_averaging_seconds: Annotated[float, msgspec.Meta(gt=0)] = 1800.0
 
     def get_initial_pace(self) -> Pace:

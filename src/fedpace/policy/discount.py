@@ -10,12 +10,12 @@ from fedpace.model.arithmetic import Float64Array, compute_power
 
 
 class DiscountOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
-    """constant: 1. polynomial: (1 + s)^-exponent. hinge: 1 / (1 + slope * max(0, s - hinge))."""
-
+    # For staleness s, "constant" is 1, "polynomial" is (1 + s)^-exponent, and "hinge" is 1 / (1 +
+    # slope * max(0, s - hinge)).
     discount: Literal["constant", "polynomial", "hinge"] = "polynomial"
-    exponent: Annotated[float, msgspec.Meta(ge=0, le=16)] = 0.5
-    hinge: Annotated[float, msgspec.Meta(ge=0)] = 4.0
-    slope: Annotated[float, msgspec.Meta(ge=0, le=1e6)] = 10.0
+    exponent: Annotated[float, msgspec.Meta(ge=0, le=16)] = 0.5  # The polynomial's exponent.
+    hinge: Annotated[float, msgspec.Meta(ge=0)] = 4.0  # The staleness at which the hinge starts.
+    slope: Annotated[float, msgspec.Meta(ge=0, le=1e6)] = 10.0  # The hinge's slope.
 
     def compute_discount(self, staleness: NDArray[np.int64]) -> Float64Array:
         if self.discount == "hinge":

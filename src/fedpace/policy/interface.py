@@ -24,8 +24,8 @@ PolicyState = dict[str, NDArray[Any]]
 class PolicySpec(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """A built-in policy's name or a `module:attribute` import path, and its keyword arguments."""
 
-    name: str = "fedpace"
-    options: dict[str, bool | int | float | str] = {}
+    name: str = "fedpace"  # A built-in policy or an import path. A new name drops the old options.
+    options: dict[str, bool | int | float | str] = {}  # The policy's keyword arguments.
 
 
 class HoldReason(IntEnum):

@@ -28,9 +28,10 @@ class OptimizerOptions(BaselineOptions, frozen=True, kw_only=True):
     server optimizer (`fedpace.policy.orthogonalization`), with a rate relative to the weights.
     """
 
+    # "sgd", "adam", or "orthogonal", which is Muon's step with a rate relative to the weights.
     optimizer: Literal["sgd", "adam", "orthogonal"] = "sgd"
-    momentum: _Decay = 0.0
-    second_moment_decay: _Decay = 0.99
+    momentum: _Decay = 0.0  # The decay of the first moment.
+    second_moment_decay: _Decay = 0.99  # The decay of Adam's second moment.
 
     def initialize_state(self, context: StepContext) -> PolicyState:
         state = self.initialize_schedule(context)

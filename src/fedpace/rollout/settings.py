@@ -23,7 +23,9 @@ class RolloutSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     stages: tuple[str, ...] = ()
     # "evidence": the coordinator promotes and aborts. "manual": only an operator does.
     promotion: Literal["evidence", "manual"] = "evidence"
-    # The least duration of a stage. Uploads, and so failures, can arrive six hours late.
+    # The least duration of a stage.
+    #
+    # Uploads, and so failures, can arrive six hours late.
     stage_seconds: Annotated[float, msgspec.Meta(ge=0, le=1e9)] = 6 * 3600.0
     # The least number of the next stage's devices that compare the two versions. 0: none.
     report_count: Annotated[int, msgspec.Meta(ge=0, le=128)] = 32
@@ -37,7 +39,7 @@ class RolloutSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 class JobSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     # Numbers that each job passes to the device's training function.
     configuration: dict[str, int | float] = {}
-    # Selectors of devices that are served, but neither train nor validate.
+    # Up to 32 selectors of devices that are served, but neither train nor validate.
     excluded: tuple[str, ...] = ()
 
     def __post_init__(self) -> None:

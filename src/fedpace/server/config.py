@@ -21,29 +21,39 @@ _HOST_NAME_PATTERN = re.compile(rf"(?=.{{1,253}}\Z)(?:{_LABEL}\.)*{_LABEL}\.?")
 
 
 class Limits(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    # Upload bodies in memory: 640 of 200 KB. Slower and further bodies are spooled to disk.
+    # Memory for upload bodies. Slower and further ones are spooled to disk.
+    #
+    # The default holds 640 bodies of 200 KB.
     upload_memory_bytes: PositiveInteger = 128 << 20
-    # Spooled bodies and resumable partial uploads: a burst of 15,000 is 3 GB.
+    # Disk space for spooled and partial uploads, beyond which uploads get 503.
+    #
+    # A burst of 15,000 is 3 GB.
     upload_spool_bytes: PositiveInteger = 4 << 30
-    body_idle_timeout_seconds: PositiveFloat = 60.0
-    # A partial upload can be resumed for this long after its last byte.
+    body_idle_timeout_seconds: PositiveFloat = 60.0  # A body that stalls this long gets 408.
+    # A partial upload can be resumed for this long after its last byte, and at most for half of
+    # `retention.erase_after_days`.
     partial_upload_seconds: PositiveFloat = 6 * 3600.0
     # Uploads are refused while this many updates wait for publication.
     max_pending_updates: PositiveInteger = 1_000_000
-    # Per device and node. A 200 KB download in 2 KB ranges is 100 requests.
+    # Each device's request rate on this node, beyond which it gets 429.
+    #
+    # A 200 KB download in 2 KB ranges is 100 requests.
     device_requests_per_second: PositiveFloat = 200.0
-    device_request_burst: PositiveInteger = 1000
+    device_request_burst: PositiveInteger = 1000  # The requests that a device may send at once.
 
 
 class NodeConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True, kw_only=True):
-    name: str
-    # The address to bind. Empty: this node's `host` in `members`.
+    name: str  # This node's name in `members`.
+    # The address to listen on. Empty: this node's `host`, or with TLS 0.0.0.0 if that resolves to
+    # 127.0.1.1.
     bind_host: str = ""
-    # Device API. "auto" serves TLS unless it binds to loopback; "proxy" leaves TLS to a proxy.
+    # "on" serves TLS to devices, "auto" does unless it binds to loopback, and "proxy" does not.
     tls: TlsMode = "auto"
-    # Processes that serve connections. Unset: it follows the usable cores. 0: the node's own.
+    # Processes that serve connections, from 0 to 64. Unset: one per usable core, at most 16.
     worker_count: Annotated[int, msgspec.Meta(ge=0, le=MAX_WORKER_COUNT)] | None = None
-    # This node and the voters. The ledger holds the full, current list.
+    # This node and the voters. Change them only with `fedpace node`.
+    #
+    # The ledger holds the full, current list.
     members: list[Member]
     limits: Limits = Limits()
     storage: StorageConfig = msgspec.field(default_factory=StorageConfig)

@@ -60,22 +60,26 @@ def compute_quantile(distribution: Distribution | float, probability: float) -> 
 class Cohort(_Table, frozen=True):
     """Devices with the same distributions. Only the upload delay is drawn again for each job."""
 
-    name: str
-    share: _Positive = 1.0  # Relative to the other cohorts.
+    name: str  # The cohort that its devices declare.
+    share: _Positive = 1.0  # Its size, relative to the other cohorts.
+    # Drawn per device; each interval varies by 10%.
     check_in_interval_seconds: _Positive | Distribution = Distribution(300, 3600)
+    # Drawn per device; each job varies by 20%.
     training_seconds: _NonNegative | Distribution = Distribution(5, 3600)
+    # Drawn per job.
     upload_delay_seconds: _NonNegative | Distribution = Distribution(0.01, 21600, 3.5, 1.7)
+    # Drawn per device.
     link_bits_per_second: _Positive | Distribution = Distribution(2e4, 1e7, 1e6, 1.3)
-    offline_share: _Share = 0.3  # Of each device's days.
-    dropout_probability: _Share = 0.05  # That a job is abandoned during training.
-    fixed_time_share: _Share = 0.1  # Of `training_seconds`, which no deadline shortens.
+    offline_share: _Share = 0.3  # The share of a device's days without check-ins.
+    dropout_probability: _Share = 0.05  # The chance that a job is abandoned.
+    fixed_time_share: _Share = 0.1  # The part of `training_seconds` that no deadline shortens.
     # An upload waits for the device's radio window, which opens at this interval. 0: always open.
     radio_period_seconds: _NonNegative = 0.0
     # What the firmware announces.
     features: tuple[Feature, ...] = tuple(item for item in Feature if item != Feature.SIGNATURE)
-    # Relative shares by class or group name. Empty: the task's own shares.
+    # Relative shares by class, or by `majority` and `minority`. Empty: the task's own shares.
     data_mix: dict[str, _NonNegative] = {}
-    labels: dict[str, str] = {}  # As an operator would give them, by name.
+    labels: dict[str, str] = {}  # The devices' labels, by name.
 
     def __post_init__(self) -> None:
         self.list_labels()
@@ -87,10 +91,10 @@ class Cohort(_Table, frozen=True):
 class Interruption(_Table, frozen=True):
     """Disconnects `share` of the devices in `cohorts` (empty: in all cohorts)."""
 
-    start_seconds: _NonNegative
-    duration_seconds: _NonNegative
-    share: _Share = 1.0
-    cohorts: tuple[str, ...] = ()
+    start_seconds: _NonNegative  # When it starts.
+    duration_seconds: _NonNegative  # How long it lasts.
+    share: _Share = 1.0  # The share of the devices that it affects.
+    cohorts: tuple[str, ...] = ()  # The affected cohorts. Empty: all.
     # After an outage, each held update is uploaded at a random time within this period.
     reconnect_seconds: _NonNegative = 60.0
 
@@ -98,7 +102,8 @@ class Interruption(_Table, frozen=True):
 class Drift(_Table, frozen=True):
     """Adds `amount` to the data's shift: hours for load profiles, pixels for images."""
 
-    start_seconds: _NonNegative
+    start_seconds: _NonNegative  # When it starts.
+    # Hours for load profiles, or pixels for images. Amounts add up.
     amount: Annotated[float, msgspec.Meta(ge=-1000, le=1000)]
 
 
@@ -110,22 +115,28 @@ class TaskSpec(_Table, frozen=True):
 
 
 class Scenario(_Table, frozen=True):
-    name: str = "scenario"
+    name: str = "scenario"  # The name in reports.
+    # It fixes the devices, their data and the initial weights.
     seed: Annotated[int, msgspec.Meta(ge=0)] = 0
-    device_count: Annotated[int, msgspec.Meta(ge=1, le=10_000_000)] = 1000
-    duration_seconds: _Positive = 14 * 3600.0
-    evaluation_interval_seconds: _Positive = 300.0
+    device_count: Annotated[int, msgspec.Meta(ge=1, le=10_000_000)] = 1000  # Up to 10 million.
+    duration_seconds: _Positive = 14 * 3600.0  # The length of the run.
+    evaluation_interval_seconds: _Positive = 300.0  # The time between samples of the served loss.
+    # Fleet seconds per coordinator second.
     time_scale: Annotated[float, msgspec.Meta(ge=1e-6, le=1e6)] = 1.0
-    # The age of version 0 on the coordinator's clock when the fleet starts. A real one is always
-    # some seconds old, which at a high time_scale makes the first update a version by itself.
+    # The age of version 0 at the start, in coordinator seconds. Set 5 to predict a real run at a
+    # high `time_scale`.
+    #
+    # A real version 0 is always some seconds old, which at a high time_scale makes the first update
+    # a version by itself.
     idle_seconds: _NonNegative = 0.0
-    validation_share: _Share = 1.0  # Of the devices: those that validate, if the task can.
+    validation_share: _Share = 1.0  # The share of devices that validate, if the task can.
     task: TaskSpec = msgspec.field(default_factory=TaskSpec)
     coordinator: Settings = msgspec.field(default_factory=Settings)
     cohorts: Annotated[tuple[Cohort, ...], msgspec.Meta(min_length=1)] = (Cohort("all"),)
-    outages: tuple[Interruption, ...] = ()  # A device keeps its last update and uploads it later.
-    reboots: tuple[Interruption, ...] = ()  # A device loses its job.
-    drifts: tuple[Drift, ...] = ()
+    # During one, a device keeps its last update and uploads it later.
+    outages: tuple[Interruption, ...] = ()
+    reboots: tuple[Interruption, ...] = ()  # In one, a device loses its job.
+    drifts: tuple[Drift, ...] = ()  # Shifts of the data.
 
     def __post_init__(self) -> None:
         names = [cohort.name for cohort in self.cohorts]

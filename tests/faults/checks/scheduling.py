@@ -21,7 +21,7 @@ _REQUIREMENTS = {
     "candidate_digest": {"validation"},
     "candidate_compact_digest": {"validation", "compact"},
 }
-# docs/scheduling.md: a job's cost besides its bodies, and how much of the cap jobs may use.
+# docs/guides/scheduling.md: a job's cost besides its bodies, and how much of the cap jobs may use.
 _JOB_OVERHEAD_BYTES = 3 * 4200
 _JOB_SHARE, _INITIAL_SHARE = 0.6, 0.25
 

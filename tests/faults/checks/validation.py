@@ -9,7 +9,7 @@ from tests.faults.checks.evidence import Evidence, Verdict
 from tests.faults.history import LedgerDecision, LedgerRecord, Request
 from tests.faults.recording.validation import MINORITY_COHORT, get_cohort, get_quality
 
-# docs/validation.md: a group in which this many devices all report a regression withholds.
+# docs/guides/validation.md: a group in which this many devices all report a regression withholds.
 _GROUP_REPORT_COUNT = 6
 # A decision is logged by the first version whose step starts after it.
 _UNLOGGED_VERSION_COUNT = 2

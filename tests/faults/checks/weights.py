@@ -1,7 +1,7 @@
 """Guarantee 9: logged weights follow the logged policy.
 
 `fedpace verify` recomputes weights with the product's own code. The formulas here come from
-docs/policy.md instead.
+docs/guides/policies.md and docs/reference/settings.md instead.
 """
 
 import itertools

@@ -1,4 +1,4 @@
-"""Replaces the installation by an import of its export, as docs/history.md describes.
+"""Replaces the installation by an import of its export, as docs/guides/backup.md describes.
 
 Devices keep sending requests throughout. Uploads are paused first, so no update may be lost.
 """

@@ -1,4 +1,4 @@
-"""Changes of membership under load, as docs/deployment.md describes them."""
+"""Changes of membership under load, as docs/guides/deployment.md describes them."""
 
 import shutil
 import signal
