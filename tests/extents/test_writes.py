@@ -13,7 +13,7 @@ from fedpace.errors import UnavailableError
 from fedpace.extents import remote, write_queue
 from fedpace.extents.config import StorageConfig
 from fedpace.extents.store import DiskFullError
-from fedpace.ledger.records import Member
+from fedpace.ledger.records import Extent, Member
 from fedpace.transport.buffers import CHUNK_BYTES
 from tests.support.extent_cluster import VOTERS, StartStores
 from tests.support.waiting import wait_until_async
@@ -302,3 +302,45 @@ async def test_file_system_with_sectors_above_the_block_size_works(
 
     monkeypatch.setattr(os, function_name, refuse_direct_io)
     assert store.read_local(await store.append("payload", [_DATA])) == _DATA
+
+
+@pytest.mark.parametrize("is_confirmed", [False, True])
+async def test_record_that_is_applied_during_the_append_releases_its_file(
+    start_stores: StartStores, monkeypatch: pytest.MonkeyPatch, is_confirmed: bool
+) -> None:
+    """A delegate appends the record after its fsync, although its confirmation is late or lost."""
+    monkeypatch.setattr(remote, "_BASE_TIMEOUT_SECONDS", 3600.0 if is_confirmed else 2.0)
+    cluster, extents = await start_stores(max_file_bytes=1), list[Extent]()
+    cluster.pause_node("node2")
+    await cluster.stop_node("node3")
+    writer = cluster["node1"].writer
+    append = asyncio.create_task(writer.append("payload", [_DATA], on_local_copy=extents.append))
+    await wait_until_async(lambda: extents)
+    cluster["node1"].observe_extents(extents)
+    if is_confirmed:
+        cluster.resume_node("node2")
+        assert await append == extents[0]
+    else:
+        with pytest.raises(UnavailableError, match="1 of required_count=2"):
+            await append
+    assert writer.allocator.close_payload_files() == extents[0].file_number + 1
+
+
+async def test_local_copy_that_ends_after_the_append_is_not_reported(
+    start_stores: StartStores, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    """The segment's record would be delegated after its ordinary commit."""
+    cluster, extents, is_released = await start_stores(), list[Extent](), asyncio.Event()
+    writer, disk = cluster["node1"].writer, cluster["node1"].locations.disk
+    write_blocks = disk.write_blocks
+
+    async def write_late(*arguments: Any) -> None:
+        await is_released.wait()
+        await write_blocks(*arguments)
+
+    monkeypatch.setattr(disk, "write_blocks", write_late)
+    extent = await writer.append("payload", [_DATA], on_local_copy=extents.append)
+    is_released.set()
+    await disk.wait_for_write(extent)
+    await writer.close()
+    assert extents == []

@@ -74,7 +74,9 @@ class FileAllocator:
         return file, offset
 
     def finish_range(self, file: OpenFile, offset: int, *, is_written: bool) -> None:
-        if outstanding := self._outstanding.get(file.name):
+        """A delegate may have committed the extent's record already; see `Delegation`."""
+        outstanding = self._outstanding.get(file.name)
+        if outstanding is not None and offset in outstanding.finish_times:
             if is_written:
                 outstanding.finish_times[offset] = time.monotonic()
             else:

@@ -73,7 +73,8 @@ class ExtentWriter:
     ) -> Extent:
         """Calls that share a `reservation` must have the same content and incarnation.
 
-        `on_local_copy` gets each attempt's extent once this node has fsynced all of it.
+        `on_local_copy` gets each attempt's extent once this node has fsynced all of it, unless the
+        attempt has ended by then.
         """
         reservation = reservation or Reservation()
         allocator = self.allocator
@@ -133,14 +134,17 @@ class ExtentWriter:
                 )
                 for holder, previous in copies.items()
             }
-            local_task = tasks.get(self._locations.node_name)
+            local_task, report_copy = tasks.get(self._locations.node_name), None
             if on_local_copy and local_task and offset + len(blocks) >= start + length:
                 extent = Extent(file.name, start, length, hasher.intdigest(), file.holders)
-                local_task.add_done_callback(partial(_report_copy, on_local_copy, extent))
+                report_copy = partial(_report_copy, on_local_copy, extent)
+                local_task.add_done_callback(report_copy)
             try:
                 domains = self._locations.placement.domains
                 await _wait_for_quorum(tasks, domains, compute_timeout_seconds(len(blocks)))
             finally:
+                if local_task and report_copy:
+                    local_task.remove_done_callback(report_copy)
                 for holder in queued_holders:
                     tasks[holder].cancel()
             copies = {name: task for name, task in tasks.items() if name not in queued_holders}
