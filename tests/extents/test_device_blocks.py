@@ -1,11 +1,14 @@
 """A large device table, with its labels, is sealed as several extents, while uploads continue."""
 
+import pytest
+
 from fedpace.history import sealing
 from fedpace.history.reader import read_sealed_state
 from fedpace.ledger import records
 from fedpace.ledger.settings import RetentionSettings
 from fedpace.ledger.snapshot import are_states_equal
 from fedpace.rollout.labels import build_label_records
+from tests.support.core import MemoryCoordinator
 from tests.support.extent_cluster import VOTERS
 
 
@@ -43,3 +46,18 @@ async def test_blocks_are_restored_retained_and_pruned_with_their_snapshot(
     await cluster.set_retention(RetentionSettings(prune_after_versions=1))
     await cluster.wait_for_copies([*seal.device_blocks, *seal.label_blocks], [])
     await cluster.wait_for_copies([*later_seal.device_blocks, *later_seal.label_blocks], VOTERS)
+
+
+@pytest.mark.parametrize(("format_version", "row_bytes"), [(2, 56), (3, 56), (4, 64)])
+async def test_blocks_have_the_columns_of_their_format(
+    start_stores, monkeypatch, format_version, row_bytes
+):
+    monkeypatch.setattr(sealing, "DEVICE_BLOCK_ROW_COUNT", 2)
+    store = (await start_stores(1))["node1"]
+    coordinator = MemoryCoordinator(format_version=format_version)
+    coordinator.upload_updates(*((name, 0, 1.0) for name in "abcde"))
+    state = coordinator.state
+    seal = await sealing.write_seal(sealing.capture_seal_contents(state, []), None, store)
+    assert [block.length for block in seal.device_blocks] == [2 * row_bytes, row_bytes]
+    sealed_state = await read_sealed_state(store.read, seal)
+    assert sealed_state.devices.get_rows().tobytes() == state.devices.get_rows().tobytes()

@@ -13,6 +13,7 @@ from fedpace.ledger.data_usage import get_month, get_monthly_bytes
 from fedpace.ledger.machine import get_rules, is_expired
 from fedpace.ledger.scheduling_settings import SchedulingSettings
 from fedpace.ledger.settings import RetentionSettings, Settings
+from fedpace.ledger.snapshot import are_states_equal, decode_snapshot, encode_snapshot
 from fedpace.monitoring.problems import find_clock_problems
 from tests.support.core import MEAN_POLICY, MemoryCoordinator
 
@@ -79,8 +80,12 @@ class Ledger(MemoryCoordinator):
         # A job sends three requests of 1,700 bytes, which round up to 5 KiB with the update.
         return get_monthly_bytes(self.state.devices.get_rows(), month)[0][0] // (5 * 1024)
 
-    def is_training_allowed(self):
-        sizes = {"upload_bytes": 1, "download_bytes": 1}
+    def get_capped_kibibytes(self):
+        month = get_month(self.metadata.clock, self.now_seconds)
+        return sum(self.state.find_device("meter").get_usage(month))
+
+    def is_training_allowed(self, download_bytes=1):
+        sizes = {"upload_bytes": 1, "download_bytes": download_bytes}
         return not compute_cap_wait(self.metadata, None, self.now_seconds, **sizes)
 
     def list_problem_codes(self):
@@ -196,8 +201,6 @@ def test_month_changes_an_hour_after_a_pause_or_downtime(change):
     assert ledger.list_problem_codes() == []
 
 
-@pytest.mark.timeout(30)
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it logs the same as real downtime")
 def test_clock_that_stays_in_a_later_month_resets_no_usage():
     (ledger := Ledger()).upload_update()
     ledger.reboot(40)
@@ -205,6 +208,81 @@ def test_clock_that_stays_in_a_later_month_resets_no_usage():
     ledger.upload_update()
     ledger.step_clock(-40)
     assert ledger.count_monthly_jobs() == 2
+
+
+@pytest.mark.parametrize(
+    ("error_days", "interval_days"),
+    [(40, [0.1, 0.1]), (50, [0.1, 3]), (5, [16, 2, 1])],
+    ids=["later_month", "two_later_months", "early_end_of_the_month"],
+)
+def test_correction_restores_the_usage_for_the_cap_until_the_true_month_ends(
+    error_days, interval_days
+):
+    (ledger := Ledger()).upload_update()
+    job_kibibytes = ledger.get_capped_kibibytes()
+    ledger.step_clock(error_days)
+    for days in interval_days:
+        ledger.advance_time(days)
+        ledger.upload_update()
+    ledger.step_clock(-error_days)
+    ledger.upload_update()
+    job_count = len(interval_days) + 2
+    assert ledger.count_monthly_jobs() == job_count
+    assert ledger.get_capped_kibibytes() == job_count * job_kibibytes
+    ledger.advance_time(22.1 - sum(interval_days))
+    ledger.upload_update()
+    assert (ledger.count_monthly_jobs(), ledger.get_capped_kibibytes()) == (1, job_kibibytes)
+
+
+def test_clock_that_returns_briefly_to_the_previous_month_adds_no_usage():
+    (ledger := Ledger()).upload_update()
+    ledger.advance_time(23)
+    ledger.upload_update()
+    ledger.step_clock(-5)
+    ledger.upload_update()
+    ledger.step_clock(5)
+    assert ledger.count_monthly_jobs() == 2
+
+
+def test_skipped_days_of_a_month_accrue_no_allowance():
+    """On April 19 it would be 70% of the counted 6 MB. A month begins with 25%."""
+    (ledger := Ledger()).reboot(40)
+    ledger.advance_time(2 / 24)
+    sizes = [1_300_000, 1_500_000]
+    assert [ledger.is_training_allowed(size) for size in sizes] == [True, False]
+    ledger.advance_time(1)
+    assert [ledger.is_training_allowed(size) for size in sizes] == [True, True]
+
+
+def test_wrong_clock_and_real_downtime_give_the_same_state():
+    """The true month is March in the first history, and April in the second."""
+    snapshots = []
+    for downtime_days, error_days in [(0, 40), (40, 0)]:
+        (ledger := Ledger()).upload_update()
+        ledger.reboot(downtime_days + error_days)
+        ledger.advance_time(2 / 24)
+        snapshots.append(encode_snapshot(ledger.state))
+    assert snapshots[0] == snapshots[1]
+    assert (ledger.is_training_allowed(), ledger.count_monthly_jobs()) == (True, 0)
+
+
+@pytest.mark.timeout(30)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it logs the same as real downtime")
+def test_clock_that_stays_in_a_later_month_starts_no_allowance():
+    (ledger := Ledger()).upload_update()
+    ledger.reboot(40)
+    ledger.advance_time(2 / 24)
+    assert ledger.count_monthly_jobs() == 1
+
+
+@pytest.mark.parametrize("format_version", [2, 3])
+def test_released_format_stores_no_earlier_usage(format_version):
+    (ledger := Ledger(format_version)).upload_update()
+    ledger.advance_time(23)
+    ledger.upload_update()
+    parts = encode_snapshot(ledger.state)
+    assert len(parts[-1]) == 56
+    assert are_states_equal(decode_snapshot(b"".join(parts)), ledger.state)
 
 
 @pytest.mark.parametrize(

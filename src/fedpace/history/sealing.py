@@ -28,7 +28,7 @@ from fedpace.ledger.records import (
 )
 from fedpace.ledger.rows import Rows
 from fedpace.ledger.seal_pages import build_page, replace_with_page, select_page_entries
-from fedpace.ledger.snapshot import encode_snapshot
+from fedpace.ledger.snapshot import convert_devices_to_format, encode_snapshot
 from fedpace.ledger.state import LedgerState
 from fedpace.log.ledger_log import Manifest
 from fedpace.rollout.label_table import Block
@@ -108,7 +108,7 @@ async def write_seal(
     spans = await encode_spans(contents.records)
     base_versions = contents.receipts["base_version"]
     # Before the snapshot, whose file number tells garbage collection that earlier files are closed.
-    device_blocks = await _write_device_blocks(contents.later_devices, store)
+    device_blocks = await _write_device_blocks(contents, store)
     label_blocks = [await store.append("snapshot", block) for block in contents.label_blocks]
     snapshot, metadata = await store.append("snapshot", contents.snapshot), contents.snapshot[0]
     return Seal(
@@ -140,14 +140,13 @@ async def write_seal(
     )
 
 
-async def _write_device_blocks(
-    devices: DeviceCapture | None, store: ExtentAppender
-) -> tuple[Extent, ...]:
-    if devices is None:
+async def _write_device_blocks(contents: SealContents, store: ExtentAppender) -> tuple[Extent, ...]:
+    if (devices := contents.later_devices) is None:
         return ()
     extents = []
     for start in range(DEVICE_BLOCK_ROW_COUNT, devices.count, DEVICE_BLOCK_ROW_COUNT):
         rows = devices.copy_rows(start, start + DEVICE_BLOCK_ROW_COUNT)
+        rows = convert_devices_to_format(rows, contents.format_version)
         extents.append(await store.append("snapshot", [rows.view(np.uint8).data]))
     return tuple(extents)
 

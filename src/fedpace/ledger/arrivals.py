@@ -8,7 +8,13 @@ import math
 
 import numpy as np
 
-from fedpace.ledger.data_usage import add_job, add_jobs, get_month
+from fedpace.ledger.data_usage import (
+    add_job,
+    add_jobs,
+    compute_earlier_usage,
+    get_month,
+    store_earlier_usage,
+)
 from fedpace.ledger.devices import DEVICE_DTYPE, compute_device_key, compute_device_keys
 from fedpace.ledger.records import BatchRecord, Extent, SegmentRecord, UpdateHeader
 from fedpace.ledger.rows import Rows
@@ -23,7 +29,7 @@ from fedpace.ledger.state import LedgerState
 from fedpace.ledger.updates import NO_ROLE_NORMS, UPDATE_DTYPE, Outcome
 from fedpace.model.encoding import Encoding
 
-_NO_DEVICE = (0, 0, -1, -1, math.nan, math.nan, 0, 0)
+_NO_DEVICE = (0, 0, -1, -1, math.nan, math.nan, 0, 0, 0, 0)
 _NO_DEVICE_ROW = np.array([_NO_DEVICE], DEVICE_DTYPE)
 # Each access to an enum's member costs a tenth of a microsecond.
 _PENDING, _FLOAT32 = Outcome.PENDING.value, Encoding.FLOAT32.value
@@ -61,8 +67,10 @@ def _add_segment(
             continue
         if header.norm > rules.get_max_update_norm(metadata):
             continue
+        if last_arrival_time < month_start_seconds and rules.keeps_earlier_usage:
+            usage[2:] = compute_earlier_usage(usage, last_arrival_time, now)
         if rules.counts_data_usage:
-            usage[:] = add_job(
+            usage[:2] = add_job(
                 usage if last_arrival_time >= month_start_seconds else (0, 0),
                 lengths[header.encoding],
                 header.downloaded_bytes or lengths[_FLOAT32],
@@ -116,7 +124,7 @@ def _add_columns(state: LedgerState, record: BatchRecord, rules: Rules) -> None:
     rows["arrival_time_seconds"], rows["delay_seconds"] = now, now - base_times
     rows["gap_seconds"] = base_times - devices["base_time_seconds"]
 
-    _add_column_usage(state, devices, headers)
+    _add_column_usage(state, devices, headers, rules)
     devices["key_high"], devices["key_low"] = keys.T
     devices["last_update"] = np.arange(len(rows)) + state.updates.next_number
     devices["base_version"], devices["base_time_seconds"] = headers["base_version"], base_times
@@ -129,12 +137,10 @@ def _add_columns(state: LedgerState, record: BatchRecord, rules: Rules) -> None:
             metadata.segments[segment_id] = extent
 
 
-def _add_column_usage(state: LedgerState, devices: Rows, headers: Rows) -> None:
+def _add_column_usage(state: LedgerState, devices: Rows, headers: Rows, rules: Rules) -> None:
     lengths, reported_bytes = np.array(state.payload_lengths), headers["downloaded_bytes"]
     download_bytes = np.where(reported_bytes, reported_bytes, lengths[_FLOAT32])
-    add_jobs(
-        devices,
-        get_month(state.metadata.clock, state.metadata.time_seconds),
-        lengths[headers["encoding"]],
-        download_bytes,
-    )
+    month = get_month(state.metadata.clock, now := state.metadata.time_seconds)
+    if rules.keeps_earlier_usage:
+        store_earlier_usage(devices, month, now)
+    add_jobs(devices, month, lengths[headers["encoding"]], download_bytes)

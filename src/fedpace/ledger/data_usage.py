@@ -23,14 +23,14 @@ REQUEST_SENT_BYTES, REQUEST_RECEIVED_BYTES = 1700, 2500
 _FRAMING_DIVISOR = 16
 # A job is a check-in, a download and an upload.
 _JOB_REQUEST_COUNT = 3
-_MAX_KIBIBYTES = 2**32 - 1
+_MAX_KIBIBYTES = _MAX_EARLIER_SECONDS = 2**32 - 1
 
 # Shares of the cap. The remaining tenth is for jobs that a device abandons after its last update.
 _COUNTED_SHARE, _INFERENCE_SHARE, _CHECK_IN_SHARE = 0.6, 0.2, 0.1
 # This part of the counted share is available on the first day, and the rest accrues evenly, so
 # that the fleet still learns at the end of the month.
 _INITIAL_ALLOWANCE_SHARE = 0.25
-_MAX_MONTH_SECONDS = 31 * 86400
+_MIN_MONTH_SECONDS, _MAX_MONTH_SECONDS = 28 * 86400, 31 * 86400
 
 
 class DataUsage(NamedTuple):
@@ -40,8 +40,15 @@ class DataUsage(NamedTuple):
     downloaded_kibibytes: int = 0
 
 
+class EarlierUsage(NamedTuple):
+    """What the last change of month removed from DataUsage, for a clock that returns to it."""
+
+    earlier_kibibytes: int = 0  # Both directions.
+    earlier_arrival_seconds: int = 0  # Of its last update, rounded down.
+
+
 class Month(NamedTuple):
-    """Every time is ledger time. The allowance accrues from `start_seconds` to `end_seconds`."""
+    """Every time is ledger time."""
 
     start_seconds: float
     end_seconds: float
@@ -114,6 +121,33 @@ def add_job(usage: Sequence[int], upload_bytes: int, download_bytes: int) -> tup
     return sent, received
 
 
+def compute_earlier_usage(
+    counters: Sequence[int], arrival_seconds: float, now_seconds: float
+) -> EarlierUsage:
+    """`counters` are a device's DataUsage and EarlierUsage, before its first update of a month."""
+    uploaded, downloaded, earlier, earlier_seconds = counters
+    # If a whole month has passed sooner, the clock has jumped and may return to the one before it.
+    is_kept = now_seconds - earlier_seconds < _MIN_MONTH_SECONDS
+    return EarlierUsage(
+        min(uploaded + downloaded + earlier * is_kept, _MAX_KIBIBYTES),
+        int(min(max(arrival_seconds, 0), _MAX_EARLIER_SECONDS)),
+    )
+
+
+def store_earlier_usage(devices: Rows, month: Month, now_seconds: float) -> None:
+    """As `compute_earlier_usage`, in place. Call it before `add_jobs`."""
+    is_reset = devices["arrival_time_seconds"] < month.first_arrival_seconds
+    if not is_reset.any():
+        return
+    rows = devices[is_reset]
+    is_kept = now_seconds - rows["earlier_arrival_seconds"] < _MIN_MONTH_SECONDS
+    total = rows["earlier_kibibytes"].astype(np.int64) * is_kept
+    total += rows["uploaded_kibibytes"].astype(np.int64) + rows["downloaded_kibibytes"]
+    devices["earlier_kibibytes"][is_reset] = np.minimum(total, _MAX_KIBIBYTES)
+    times = rows["arrival_time_seconds"].clip(0, _MAX_EARLIER_SECONDS)
+    devices["earlier_arrival_seconds"][is_reset] = times
+
+
 def add_jobs(
     devices: Rows, month: Month, upload_bytes: NDArray[np.int64], download_bytes: NDArray[np.int64]
 ) -> None:
@@ -127,7 +161,15 @@ def add_jobs(
 def get_monthly_bytes(devices: Rows, month: Month) -> tuple[NDArray[Any], NDArray[Any]]:
     """Return the uploaded and the downloaded bytes of each of the device table's rows."""
     factors = 1024 * (devices["arrival_time_seconds"] >= month.first_arrival_seconds)
-    return factors * devices["uploaded_kibibytes"], factors * devices["downloaded_kibibytes"]
+    uploaded, downloaded = (devices[name].astype(np.int64) for name in DataUsage._fields)
+    earlier = devices["earlier_kibibytes"] * (
+        devices["earlier_arrival_seconds"] >= month.first_arrival_seconds
+    )
+    # The earlier usage is one sum, and is divided like the later usage.
+    earlier_uploaded = np.rint(earlier * (uploaded / np.maximum(uploaded + downloaded, 1)))
+    uploaded += earlier_uploaded.astype(np.int64)
+    downloaded += earlier - earlier_uploaded.astype(np.int64)
+    return factors * uploaded, factors * downloaded
 
 
 def compute_cap_wait(
@@ -136,8 +178,10 @@ def compute_cap_wait(
     """Return the seconds until the cap allows `usage`, which includes the job in question."""
     share = 1024 * sum(usage) / (_COUNTED_SHARE * cap_bytes)
     month_share = min(1.0, (share - _INITIAL_ALLOWANCE_SHARE) / (1 - _INITIAL_ALLOWANCE_SHARE))
-    ready_seconds = month.start_seconds + month_share * (month.end_seconds - month.start_seconds)
-    return max(0.0, ready_seconds - now_seconds)
+    # Days that the wall clock has skipped accrue nothing, since it may be wrong.
+    start_seconds = max(month.start_seconds, month.first_arrival_seconds)
+    ready_seconds = start_seconds + month_share * (month.end_seconds - month.start_seconds)
+    return max(0.0, min(ready_seconds, month.end_seconds) - now_seconds)
 
 
 def is_affordable(cap_bytes: int, download_bytes: int) -> bool:

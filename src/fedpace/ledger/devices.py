@@ -1,4 +1,4 @@
-"""Per-device state as NumPy rows over a dense index: 64 bytes per device with its search index."""
+"""Per-device state as NumPy rows over a dense index: 72 bytes per device with its search index."""
 
 import array
 import functools
@@ -10,7 +10,7 @@ from typing import Any, NamedTuple
 
 import numpy as np
 
-from fedpace.ledger.data_usage import DataUsage, Month
+from fedpace.ledger.data_usage import DataUsage, EarlierUsage, Month
 from fedpace.ledger.key_index import DeviceKey, IntegerColumn, KeyIndex
 from fedpace.ledger.rows import RowBuffer, Rows
 from fedpace.policy.budget import DeviceHistory
@@ -25,6 +25,8 @@ DEVICE_DTYPE = np.dtype(
         ("arrival_time_seconds", "<f8"),
         ("uploaded_kibibytes", "<u4"),
         ("downloaded_kibibytes", "<u4"),
+        ("earlier_kibibytes", "<u4"),
+        ("earlier_arrival_seconds", "<u4"),
     ]
 )
 
@@ -36,13 +38,16 @@ class Device(NamedTuple):
     last_update: int
     history: DeviceHistory
     usage: DataUsage = DataUsage()
+    earlier_usage: Sequence[int] = EarlierUsage()
 
     def get_usage(self, month: Month) -> DataUsage:
-        return (
-            self.usage
-            if self.history.arrival_time_seconds >= month.first_arrival_seconds
-            else DataUsage()
-        )
+        """Return what the cap counts. Only the sum of both directions is exact."""
+        if not self.history.arrival_time_seconds >= month.first_arrival_seconds:
+            return DataUsage()
+        earlier_kibibytes, earlier_seconds = self.earlier_usage
+        if earlier_seconds < month.first_arrival_seconds:
+            return self.usage
+        return DataUsage(self.usage[0], self.usage[1] + earlier_kibibytes)
 
 
 @functools.lru_cache(maxsize=4096)  # An upload needs its key three times.
@@ -106,7 +111,7 @@ class DeviceTable:
         index, row = self.find_row(key)
         if row is None:
             return None
-        return Device(index, row[2], DeviceHistory(*row[3:6]), DataUsage(*row[6:]))
+        return Device(index, row[2], DeviceHistory(*row[3:6]), DataUsage(*row[6:8]), row[8:])
 
     def find_indexes(self, keys: IntegerColumn) -> IntegerColumn:
         """Return the index of each of `compute_device_keys`, or -1."""

@@ -30,6 +30,7 @@ from fedpace.serving.step_inputs import StepInputs, get_step_inputs
 class Rules:
     counts_data_usage = True
     has_run_ids = True
+    keeps_earlier_usage = True
     keeps_policy_state_at_rollback = True
     logs_hook_losses = True
     logs_validation_metrics = True

@@ -12,7 +12,7 @@ import numpy as np
 
 from fedpace.ledger.devices import DEVICE_DTYPE, DeviceTable
 from fedpace.ledger.records import decode_value, encode_value
-from fedpace.ledger.rows import RowBuffer, convert_rows
+from fedpace.ledger.rows import RowBuffer, Rows, convert_rows
 from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.ledger.updates import UPDATE_DTYPE, UpdateTable
 from fedpace.released.formats import format_1, format_2, format_3
@@ -21,6 +21,11 @@ from fedpace.rollout.label_table import LabelTable
 _LENGTH_FORMAT = struct.Struct("<Q")
 _COMPARED_ROW_COUNT = 1 << 16
 _RELEASED_UPDATE_DTYPES = {2: format_2.UPDATE_DTYPE, 3: format_3.UPDATE_DTYPE}
+_RELEASED_DEVICE_DTYPES = {
+    1: format_1.DEVICE_DTYPE,
+    2: format_2.DEVICE_DTYPE,
+    3: format_2.DEVICE_DTYPE,
+}
 
 
 class SnapshotHeader(msgspec.Struct, forbid_unknown_fields=True):
@@ -36,13 +41,9 @@ class SnapshotDecoder:
     def __init__(self, data: bytes | memoryview) -> None:
         header, offset = _decode_header(data)
         self._metadata, count = header.metadata, header.update_count
-        update_dtype, device_dtype, number_count = UPDATE_DTYPE, DEVICE_DTYPE, count
+        update_dtype, number_count = UPDATE_DTYPE, count
         if header.metadata.format_version == 1:
-            update_dtype, device_dtype, number_count = (
-                format_1.UPDATE_DTYPE,
-                format_1.DEVICE_DTYPE,
-                0,
-            )
+            update_dtype, number_count = format_1.UPDATE_DTYPE, 0
         else:
             update_dtype = _RELEASED_UPDATE_DTYPES.get(header.metadata.format_version, UPDATE_DTYPE)
         rows = np.frombuffer(data, update_dtype, count, offset)
@@ -51,11 +52,12 @@ class SnapshotDecoder:
         remainder = memoryview(data)[offset + rows.nbytes + numbers.nbytes :]
         self._labels = LabelTable()
         self.add_label_block(remainder[: header.label_bytes])
-        devices = np.frombuffer(remainder[header.label_bytes :], device_dtype)
-        self._devices = RowBuffer(convert_rows(devices, DEVICE_DTYPE))
+        self._devices = RowBuffer(np.empty(0, DEVICE_DTYPE))
+        self.add_device_block(remainder[header.label_bytes :])
 
     def add_device_block(self, data: bytes | memoryview) -> None:
-        self._devices.append_rows(np.frombuffer(data, DEVICE_DTYPE))
+        dtype = _RELEASED_DEVICE_DTYPES.get(self._metadata.format_version, DEVICE_DTYPE)
+        self._devices.append_rows(convert_rows(np.frombuffer(data, dtype), DEVICE_DTYPE))
 
     def add_label_block(self, data: bytes | memoryview) -> None:
         self._labels.add_block(data)
@@ -64,14 +66,18 @@ class SnapshotDecoder:
         return LedgerState(self._metadata, DeviceTable(self._devices), self._updates, self._labels)
 
 
+def convert_devices_to_format(rows: Rows, format_version: int) -> Rows:
+    dtype = _RELEASED_DEVICE_DTYPES.get(format_version, DEVICE_DTYPE)
+    return format_1.remove_added_columns(rows, dtype)
+
+
 def encode_snapshot(state: LedgerState, device_count: int | None = None) -> list[bytes]:
     """Return consecutive parts of a snapshot; with `device_count`, that many and no labels."""
     updates, format_version = state.updates, state.metadata.format_version
-    devices = state.devices.get_rows()[:device_count]
+    devices = convert_devices_to_format(state.devices.get_rows()[:device_count], format_version)
     if format_version == 1:
         rows = updates.get_range(updates.first_pending_number, updates.next_number)
         rows, numbers = format_1.remove_added_columns(rows, format_1.UPDATE_DTYPE), b""
-        devices = format_1.remove_added_columns(devices, format_1.DEVICE_DTYPE)
     else:
         pending_numbers = updates.get_pending_numbers()
         rows, numbers = updates.copy_rows(pending_numbers), pending_numbers.astype("<i8").tobytes()

@@ -26,6 +26,7 @@ class Format3Rules(Rules):
     """Release 0.3.0. Nodes also apply these rules during a rolling upgrade from it."""
 
     has_run_ids = False
+    keeps_earlier_usage = False
     logs_hook_losses = False
     logs_validation_metrics = False
 

@@ -10,6 +10,9 @@ from fedpace.released.formats import format_1
 from fedpace.released.formats.conversion import ReleasedFormat
 
 UPDATE_DTYPE = np.dtype([*format_1.UPDATE_DTYPE.descr, ("work_fraction", "<f4")])
+DEVICE_DTYPE = np.dtype(
+    [*format_1.DEVICE_DTYPE.descr, ("uploaded_kibibytes", "<u4"), ("downloaded_kibibytes", "<u4")]
+)
 
 FIELD_NAMES = format_1.FIELD_NAMES | {
     "StartRecord": "node event_time_seconds",
