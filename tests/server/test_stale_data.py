@@ -12,6 +12,7 @@ from contextlib import chdir, suppress
 
 import pytest
 
+from fedpace.client.transport import Transport
 from fedpace.deployment.connection import load_connection
 from fedpace.deployment.launcher import LocalCluster
 from fedpace.ledger.records import ALL_NODES, ClockRecord, StartRecord
@@ -55,7 +56,7 @@ def restore_copy(cluster, tmp_path):
     shutil.copytree(tmp_path / "copy", cluster.directory / "node1")
 
 
-def start_copy_without_admin_state(cluster, tmp_path):
+def start_copy_without_admin_state(cluster, tmp_path, *, is_snapshot=True):
     """Publish version 2, lose it, and return its check-in. `admin/` is as if on another host."""
     device = RawDevice(cluster.connection)
     device.publish_update(create_payload())
@@ -63,8 +64,8 @@ def start_copy_without_admin_state(cluster, tmp_path):
     restore_copy(cluster, tmp_path)
     for name in ("highest_version", "ledger_position.json"):
         (cluster.directory / "admin" / name).unlink(missing_ok=True)
-    # As with a block-level snapshot, the files do not show that they were restored.
-    (cluster.directory / "node1/data/old_copy.json").unlink()
+    if is_snapshot:  # The files of a block-level snapshot do not show that they were restored.
+        (cluster.directory / "node1/data/old_copy.json").unlink()
     start_node(cluster)
     return lost_base
 
@@ -184,6 +185,30 @@ def test_three_unsigned_claims_skip_the_lost_versions(cluster, tmp_path, kind):
     assert device.check_in()["version"] == skipped["version"] + 1
     assert list_problem_codes(cluster) == ["old_copy_suspected"]
     run_fedpace("verify", cluster.directory)
+
+
+@pytest.mark.parametrize("kind", ["check_in", "reused_digest"])
+def test_three_unsigned_claims_stop_a_file_copy_until_confirmed(cluster, tmp_path, kind):
+    """It would otherwise accept the tokens whose revocation it has lost."""
+    lost_base = start_copy_without_admin_state(cluster, tmp_path, is_snapshot=False)
+    if kind == "reused_digest":
+        RawDevice(cluster.connection).publish_update(create_payload(2))
+
+    def send_claims():
+        for name in "aabc":
+            assert send_position(cluster).status == 200
+            if kind == "check_in":
+                report_version(cluster, 2, name)
+            else:
+                upload_base(cluster, name, lost_base)
+
+    send_claims()
+    response = send_position(cluster)
+    assert response is None or response.status == 503
+    assert "its files were copied, device 'c' claims" in read_stop_message(cluster)
+    run_fedpace("node", "confirm-current", cluster.directory)
+    start_node(cluster)
+    assert send_position(cluster).status == 200
 
 
 def test_defective_claims_are_no_evidence(cluster):
@@ -380,6 +405,54 @@ def test_device_without_a_position_reveals_a_lost_pending_update(start_cluster, 
     assert report_version(cluster, 0, "meter").status == 200
     if not list_problem_codes(cluster):
         pytest.fail("status has no problem, although an acknowledged update is lost")
+
+
+@pytest.mark.parametrize("lost_change", ["pending_update", "reused_version", "later_version"])
+def test_old_snapshot_and_healthy_node_get_the_same_requests_without_positions(
+    start_cluster, tmp_path, monkeypatch, lost_change
+):
+    """Both start from the same bytes, and only the snapshot has lost an acknowledged update."""
+    is_pending = lost_change == "pending_update"
+    cluster = start_cluster(settings=[*_SETTINGS, *["minimum_interval_seconds=3600"] * is_pending])
+    cluster.stop_nodes()
+    shutil.copytree(cluster.directory / "node1", tmp_path / "copy")
+    requests, send_request = [], Transport.send_request
+
+    async def record_request(transport, url, exchange):
+        requests.append((exchange.method, exchange.path, dict(exchange.request_headers)))
+        await send_request(transport, url, exchange)
+
+    def start_snapshot():
+        restore_copy(cluster, tmp_path)
+        for name in ("admin/highest_version", "admin/ledger_position.json"):
+            (cluster.directory / name).unlink(missing_ok=True)
+        (cluster.directory / "node1/data/old_copy.json").unlink()
+        start_node(cluster)
+
+    def record_check_in(device):
+        """Return the request of a later check-in, and its position separately."""
+        device.check_in()
+        device.check_in()
+        return requests[-1], requests[-1][2].pop("fedpace-position")
+
+    monkeypatch.setattr(Transport, "send_request", record_request)
+    start_snapshot()
+    with open_device(cluster.connection, "meter") as device:
+        model = device.download_model(device.check_in())
+        device.upload_update(model, model.weights + 1, sample_count=1)
+        wait_until(lambda: device.check_in().version == (not is_pending))
+        lost_request, lost_position = record_check_in(device)
+    start_snapshot()  # From here on, nothing is lost.
+    if lost_change == "reused_version":
+        RawDevice(cluster.connection).publish_update(create_payload(2))
+    with open_device(cluster.connection, "meter") as device:
+        request, position = record_check_in(device)
+    if lost_change == "later_version":  # Firmware that counts versions from 1.
+        request[2]["fedpace-highest-version"] = "1"
+    assert request == lost_request
+    assert send_position(cluster, position).status == 200
+    send_position(cluster, lost_position)
+    assert "device 'meter' was given" in read_stop_message(cluster)
 
 
 def test_command_from_another_host_stops_an_old_copy(cluster, tmp_path):

@@ -1,8 +1,9 @@
 """Decides what follows from devices' positions and claims. No I/O; time is an argument.
 
-Only a signed position can stop a node. Firmware without one can only claim a version, and may be
-faulty. Such claims make the ledger skip the version numbers that it may have lost, which keeps
-promises about versions if they are true, and costs only the jobs in progress if they are false.
+A signed position stops a node. Firmware without one can only claim a version, and may be faulty.
+Such claims stop a node whose files were also copied. Otherwise the ledger skips the version numbers
+that it may have lost, which keeps promises about versions if they are true, and costs only the jobs
+in progress if they are false.
 """
 
 from fedpace.ledger.state import Metadata
@@ -31,6 +32,8 @@ class StaleDataEvidence:
         self, root_secret: bytes, metadata: Metadata, dismissal_count: int, now_seconds: float
     ) -> None:
         self.stop_cause = self._skip_cause = ""
+        # The ledger time of the first start after a file copy, unless an operator has confirmed it.
+        self.copy_time_seconds: float | None = None
         self._is_embedded = not any(member.is_voter for member in metadata.members.values())
         identity, export_end = metadata.installation_id, metadata.runs.export_end
         self.signer = PositionSigner(
@@ -99,6 +102,10 @@ class StaleDataEvidence:
             description = f"another digest of version={version}"
             self._add_claim(metadata, device_id, (version, digest), description, now)
 
+    def is_recent_copy(self, now_seconds: float) -> bool:
+        copy_seconds = self.copy_time_seconds
+        return copy_seconds is not None and now_seconds < copy_seconds + EVIDENCE_SECONDS
+
     def get_skip_cause(self, metadata: Metadata) -> str:
         """Return why a skip is due, or an empty string. Any node's skip satisfies the request."""
         return self._skip_cause if metadata.runs.last_skip == self._previous_skip else ""
@@ -124,8 +131,13 @@ class StaleDataEvidence:
         if metadata.runs.last_skip != self._start_skip or self._skip_cause:
             return
         self._claims[device_id] = claim
-        if list(self._claims.values()).count(claim) >= _CLAIMING_DEVICE_COUNT:
-            self._skip_cause = f"{self._description}, and two other devices agree"
+        if list(self._claims.values()).count(claim) < _CLAIMING_DEVICE_COUNT:
+            return
+        cause = f"{self._description}, and two other devices agree"
+        if self.is_recent_copy(now_seconds):  # A skip would restore no lost revocation.
+            self.stop_cause = f"its files were copied, {cause}"
+        else:
+            self._skip_cause = cause
 
     def _record_evidence(self, description: str, now_seconds: float) -> None:
         self._description, self._description_seconds = description, now_seconds

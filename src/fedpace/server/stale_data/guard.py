@@ -28,7 +28,6 @@ from fedpace.server.replica.replica import Replica
 from fedpace.server.stale_data import admin_state, stored_state
 from fedpace.server.stale_data.archived_state import read_later_metadata
 from fedpace.server.stale_data.evidence import (
-    EVIDENCE_SECONDS,
     StaleDataEvidence,
     compute_skip_version,
 )
@@ -78,6 +77,7 @@ class StaleDataGuard:
                 self._suspicion.copy_time_seconds = metadata.time_seconds
                 _logger.warning(_COPY_DESCRIPTION)
             stored_state.renew_marker(directory.data_directory, self._state)
+            self._evidence.copy_time_seconds = self._suspicion.copy_time_seconds
 
     def sign_position(self) -> str:
         return self._evidence.signer.sign_position(self._replica.state.metadata)
@@ -120,8 +120,7 @@ class StaleDataGuard:
     def find_problems(self) -> list[Problem]:
         metadata, now_seconds = self._replica.state.metadata, self._replica.clock.get_time()
         description = self._evidence.describe_evidence(metadata, now_seconds)
-        copy_seconds = self._suspicion.copy_time_seconds
-        if copy_seconds is not None and now_seconds < copy_seconds + EVIDENCE_SECONDS:
+        if self._evidence.is_recent_copy(now_seconds):
             description = description or _COPY_DESCRIPTION
         return [Problem("old_copy_suspected", description)] if description else []
 
