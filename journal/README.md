@@ -58,6 +58,7 @@ Each file records one design decision: the problem, every option with its number
 - [Review of release 0.2.0](release-review.md)
 - [Review of the fault tests that were changed after they failed](weakened-fault-tests.md)
 - [Signed log positions](signed-positions.md)
+- [The open wrong answers of storage, clocks and clients](open-wrong-answers-storage.md)
 - [Simulator speed](simulator-speed.md)
 - [Snapshots outside the gate](etcd-snapshots.md)
 - [Status reports the gate's evidence](status-evidence.md)

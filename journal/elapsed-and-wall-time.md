@@ -28,7 +28,7 @@ Keep two times, and let each consumer take the one whose error is harmless to it
 
 ## What no evidence can reveal
 
-A clock that stays in a later month for over an hour logs the same records as real downtime, after which the cap must reset. Devices that upload before the correction keep only the usage since then. `test_month_changes_an_hour_after_a_pause_or_downtime` has those records.
+A clock that stays in a later month for over an hour logs the same records as real downtime, after which the cap must reset. The correction [restores the usage](open-wrong-answers-storage.md#usage-across-a-wrong-month). `test_month_changes_an_hour_after_a_pause_or_downtime` has those records.
 
 ## Tests
 

@@ -42,6 +42,6 @@ A restored copy of an embedded node's directory or disk is consistent in itself,
 | A marker file has another inode number or change time than at the last start, as after a file-level restore, a move or `chown -R` | Status shows the problem for a day, or until `node confirm-current` |
 | A device claims a later version, without a position | Its check-in gets 503, and status shows the problem |
 | In the day after a start, an upload has an unknown digest of a version published since | Status shows the problem |
-| Three devices claim later versions, or the same unknown digest | The ledger skips versions, at most once per start |
+| Three devices claim later versions, or the same unknown digest | The ledger skips versions, at most once per start. In the day after an unconfirmed file copy, the node stops instead |
 
 A skip republishes the served model under a number above any that the lost history can have, and rejects pending updates and jobs in progress. It needs format 4. Firmware without positions cannot reveal a loss of only pending updates, nor by check-ins one whose version numbers have all been reused: a healthy node gets the same requests.

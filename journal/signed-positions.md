@@ -32,7 +32,7 @@ The estimate covers both headers. A P-384 client exceeds it when it sends 569 by
 
 A skip on a healthy node rejects the jobs in progress, and continues from the served weights. Three faulty devices can cause one per start. A single device that claims a later version gets 503 until the ledger has passed that number, where it used to get an answer that the clients discard.
 
-An old copy that only released firmware reports now keeps serving, with the problem in status, so it also keeps accepting tokens whose revocation it lost.
+An old copy that only released firmware reports now keeps serving, with the problem in status, so it also keeps accepting tokens whose revocation it lost. A file copy [stops again](open-wrong-answers-storage.md#old-copies) once three devices agree.
 
 ## What no evidence can reveal
 

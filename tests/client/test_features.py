@@ -3,6 +3,7 @@
 import asyncio
 import threading
 from concurrent.futures import ThreadPoolExecutor
+from unittest.mock import Mock
 
 import msgspec
 import numpy as np
@@ -218,6 +219,23 @@ def test_own_epoch_loop_of_a_first_job_reports_its_share_of_all_epochs():
         if job.should_stop(job.sample_count):
             break
     assert job.work_fraction == 0.3
+
+
+def test_own_epoch_loops_of_any_length_make_the_same_calls_until_the_deadline():
+    """Each trains on 150 rows, which is 0.75 of two epochs and 0.3 of five."""
+    histories = []
+    for epoch_count in (2, 5):
+        spy = Mock(wraps=(job := Job({}, 0)))
+        for epoch_index in range(epoch_count):
+            if epoch_index == 1:
+                job.deadline_seconds = 0
+            list(spy.iterate_batches(100, 50))
+            if spy.should_stop(job.sample_count):
+                break
+        histories.append(spy.mock_calls)
+        # The highest possible value, which gives the update its lowest weight.
+        assert job.work_fraction == 0.75
+    assert histories[0] == histories[1]
 
 
 async def test_own_epoch_loop_is_measured_against_the_last_complete_job(nodes, create_client):

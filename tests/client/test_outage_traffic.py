@@ -119,6 +119,31 @@ async def test_corrupt_downloads_fit_the_check_in_share_and_the_reserve(outage):
     assert share < 0.2
 
 
+async def test_restart_in_an_outage_is_a_first_start_to_the_client(outage, monkeypatch):
+    """A new device needs more attempts in a day than a restarted one can afford."""
+    outage.answers_check_ins, histories = False, []
+
+    async def record_request(_, url, exchange):
+        histories[-1].append((outage.time_seconds, exchange.path, dict(exchange.request_headers)))
+        await outage.send_request(url, exchange)
+
+    monkeypatch.setattr(transport.Transport, "send_request", record_request)
+    for _ in range(2):  # The second client follows a day of failures, and has no calendar.
+        transport.random.Random().seed(0)
+        client, outage.time_seconds = create_device_client(), 0
+        histories.append([])
+        while outage.time_seconds < 86400:
+            with pytest.raises(UnavailableError) as failure:
+                await client.check_in()
+            outage.time_seconds += failure.value.retry_after_seconds
+    assert histories[0] == histories[1]
+    # The longest delays that `test_restarted_client_returns_soon_after_a_short_outage` allows.
+    time_seconds, required_count = 0, 0
+    while time_seconds < 86400:
+        time_seconds, required_count = time_seconds + 60 + time_seconds / 3, required_count + 1
+    assert 0.2 * CAP_BYTES / REQUEST_BYTES / 31 < required_count <= len(histories[0])
+
+
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="a restart forgets the failures")
 async def test_check_ins_of_a_client_that_restarts_daily_fit_their_share_and_the_reserve(outage):
     outage.answers_check_ins, clients = False, {}

@@ -1,5 +1,7 @@
 """Revocations on installations that release 0.2.0 linked."""
 
+from pathlib import Path
+
 import pytest
 
 from fedpace.deployment.connection import load_connection
@@ -75,3 +77,25 @@ def test_second_operator_detects_a_link_that_only_a_remote_admin_directory_has(c
         assert "the linked model 'second' does not" in result.stderr
     else:
         check_revocation(clusters, token)
+
+
+def test_link_changes_only_a_file_that_neither_a_node_nor_an_earlier_copy_has(
+    old_release, tmp_path
+):
+    """`revoke` from that copy must fail with the link, and succeed without it."""
+    with old_release.start_cluster(tmp_path / "first", 1) as first:
+        old_release.run_fedpace("revoke", first.directory, "meter", "--yes")
+
+        def read_evidence():
+            paths = filter(Path.is_file, (first.directory / "admin").rglob("*"))
+            files = {path.name: path.read_bytes() for path in paths}
+            return files, get_admin_json(first.connection, "metadata")
+
+        files, metadata = read_evidence()
+        old_release.run_fedpace(
+            *("init", tmp_path / "second", "--name=second", "--parameter-count=4"),
+            *(f"--base-port={reserve_base_port()}", "--credentials-from", first.directory),
+        )
+        linked_files, linked_metadata = read_evidence()
+    assert {name for name, _ in linked_files.items() - files.items()} == {"linked.json"}
+    assert linked_metadata == metadata
