@@ -5,18 +5,22 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from benchmarks.policy.scale import confirmation, development, held_out
+from benchmarks.policy.features import Reporting
+from benchmarks.policy.scale import confirmation, development, held_out, unseen
 from fedpace.simulation.scenario import Interruption, Scenario, load_scenario
 
 JOB_RATE_PER_SECOND, SAMPLE_SECONDS, _DURATION_SECONDS = 2, 180, 8 * 3600
 # In the fleet `outage`, the devices that hold the minority's classes are disconnected.
 _OUTAGE = Interruption(3600, 4 * 3600, cohorts=("slow",))
+# In the fleet `regional_outage`, 15,000 of 120,000 devices are online and then lose their backhaul.
+_REGIONAL_OUTAGE = Interruption(3600, 6 * 3600, share=0.18)
 
 
 class Case(NamedTuple):
     problem: str
-    fleet: str  # A built-in scenario, or `outage`.
+    fleet: str  # A built-in scenario, `outage` or `regional_outage`.
     device_count: int
+    reporting: Reporting | None = None  # None: the case runs with every kind.
 
     @property
     def name(self) -> str:
@@ -25,7 +29,7 @@ class Case(NamedTuple):
     def create_scenario(self, seed: int, *assignments: str) -> Scenario:
         """Return the scenario without validation, deadlines or compact transfers."""
         scenario = load_scenario(
-            "correlated" if self.fleet == "outage" else self.fleet,
+            "correlated" if self.fleet.endswith("outage") else self.fleet,
             [
                 f"seed={seed}",
                 f"device_count={self.device_count}",
@@ -39,6 +43,8 @@ class Case(NamedTuple):
                 *assignments,
             ],
         )
+        if self.fleet == "regional_outage":
+            return replace(scenario, outages=(_REGIONAL_OUTAGE,))
         if self.fleet != "outage":
             return scenario
         fast, slow = scenario.cohorts
@@ -71,11 +77,18 @@ _CASES = [
     Case("attention", "all_slow", 20_000),
     Case("experts", "correlated", 120_000),
     Case("experts", "independent", 40_000),
+    Case("meter_anomaly", "regional_outage", 120_000, Reporting.LOSS),
+    Case("feeder_voltage", "mostly_slow", 20_000, Reporting.LOSS),
+    Case("theft", "independent", 80_000, Reporting.VALIDATION),
+    Case("load_signature", "correlated", 50_000, Reporting.VALIDATION),
+    Case("battery_survival", "mostly_slow", 30_000, Reporting.NOTHING),
+    Case("solar_quantiles", "independent", 60_000, Reporting.NOTHING),
 ]
 CASE_SETS = {
     "scale": [case for case in _CASES if case.problem in development.PROBLEMS],
     "scale_confirmation": [case for case in _CASES if case.problem in confirmation.PROBLEMS],
     "scale_held_out": [case for case in _CASES if case.problem in held_out.PROBLEMS],
+    "scale_unseen": [case for case in _CASES if case.problem in unseen.PROBLEMS],
 }
 
 

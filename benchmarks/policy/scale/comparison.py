@@ -116,24 +116,39 @@ def compare_cases(
     reportings: Sequence[Reporting],
     features: Features,
 ) -> dict[str, dict[str, float]]:
-    """Print a table for each kind of reporting, and return its summary."""
-    keys, summary = list(product(cases, seeds)), {}
-    baselines = load_baselines(executor, keys)
+    """Print a table for each kind of reporting, and return its summary.
+
+    A case with a fixed `reporting` is only in that table. The summary `overall` covers such cases.
+    """
+    keys = list(product(cases, seeds))
+    baselines = dict(zip(keys, load_baselines(executor, keys), strict=True))
     futures = {
-        reporting: [executor.submit(run_policy, *key, reporting, features) for key in keys]
+        reporting: {
+            (case, seed): executor.submit(run_policy, case, seed, reporting, features)
+            for case, seed in keys
+            if case.reporting in (None, reporting)
+        }
         for reporting in reportings
     }
+    groups: dict[str, list[dict[str, float]]] = {}
+    overall = []
     for reporting, runs in futures.items():
-        rows = []
-        for (case, seed), run, baseline in zip(keys, runs, baselines, strict=True):
-            rows.append(row := compare_runs(run.result(), baseline))
-            if len(rows) == 1:
+        for (case, seed), run in runs.items():
+            row = compare_runs(run.result(), baselines[case, seed])
+            if reporting not in groups:
                 print(f"\n| {reporting} | {' | '.join(row)} |\n" + "|---" * (len(row) + 1) + "|")
+            groups.setdefault(str(reporting), []).append(row)
+            if case.reporting:
+                overall.append(row)
             cells = " | ".join(f"{value:.2f}" for value in row.values())
             print(f"| {case.name}, seed {seed} | {cells} |", flush=True)
-        columns = {name: [row[name] for row in rows] for name in rows[0]}
-        summary[str(reporting)] = {"worst_speedup": min(columns["speedup"])} | {
-            name: (geometric_mean if "speedup" in name else max)(values)
-            for name, values in columns.items()
-        }
-    return summary
+    groups["overall"] = overall
+    return {name: _summarize_rows(rows) for name, rows in groups.items() if rows}
+
+
+def _summarize_rows(rows: Sequence[dict[str, float]]) -> dict[str, float]:
+    columns = {name: [row[name] for row in rows] for name in rows[0]}
+    return {"worst_speedup": min(columns["speedup"])} | {
+        name: (geometric_mean if "speedup" in name else max)(values)
+        for name, values in columns.items()
+    }

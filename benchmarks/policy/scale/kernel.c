@@ -7,7 +7,7 @@
 #include <xmmintrin.h>
 #endif
 
-enum { LANE_COUNT = 16, TILE_SIZE = 8, ROW_COUNT = 64 };
+enum { LANE_COUNT = 16, TILE_SIZE = 8 };
 typedef float Lanes __attribute__((vector_size(4 * LANE_COUNT), aligned(4)));
 typedef int32_t Integers __attribute__((vector_size(4 * LANE_COUNT)));
 #define LOOP(index, count) for (int index = 0; index < (count); index++)
@@ -26,7 +26,7 @@ typedef struct {
   const int32_t *indexes;
   int32_t instruction_count, slot_count, row_width, parameter_count;
 } Program;
-typedef struct { int32_t optimizer, batch_size; float rate, max_gradient_norm; } Training;
+typedef struct { int32_t optimizer, batch_size, row_count; float rate, max_gradient_norm; } Training;
 typedef struct { const float *weights; const _Float16 *rows; int64_t first_row, step_count; } Job;
 
 INLINE Lanes splat(float value) { return value - (Lanes){0}; }
@@ -237,7 +237,7 @@ void train_jobs(const Program *program, const Training *training, const Job *job
     LOOP(step, job.step_count) {
       float loss = process_rows(program, weights, job.rows,
                                 job.first_row + step * training->batch_size, training->batch_size,
-                                ROW_COUNT, memory + 4 * vector_count, gradient);
+                                training->row_count, memory + 4 * vector_count, gradient);
       if (step == 0) losses[number] = loss;
       float rate = training->rate;
       if (training->max_gradient_norm) {

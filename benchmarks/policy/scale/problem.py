@@ -16,3 +16,4 @@ class Problem(NamedTuple):
     optimizer: Literal["sgd", "momentum", "adam"] = "sgd"
     max_gradient_norm: float = 0.0  # 0: no clipping.
     pretraining_step_count: int = 0  # Central Adam steps on the majority's classes.
+    row_count: int = 64  # Of a household. A job cycles through them.

@@ -5,18 +5,18 @@ from collections.abc import Sequence
 import numpy as np
 from numpy.typing import ArrayLike
 
-from benchmarks.policy.scale import confirmation, development, held_out
+from benchmarks.policy.scale import confirmation, development, held_out, unseen
 from benchmarks.policy.scale.data import CLASSES, Array, Sample
 from benchmarks.policy.scale.graph import Graph
 from benchmarks.policy.scale.storage import load_cached_array
-from benchmarks.policy.scale.trainer import ROW_COUNT, Trainer
+from benchmarks.policy.scale.trainer import Trainer
 from fedpace.model.schema import ModelSchema, TensorSpec, Vector
 from fedpace.simulation.tasks.interface import MAJORITY, Evaluation, LocalUpdate, TrainingJob
 
-PROBLEMS = development.PROBLEMS | confirmation.PROBLEMS | held_out.PROBLEMS
-# Per class. Devices whose indexes are equal modulo HOUSEHOLD_COUNT share their rows.
-HOUSEHOLD_COUNT, _TEST_HOUSEHOLD_COUNT, _VALIDATION_HOUSEHOLD_COUNT = 2700, 768, 1024
-_PRETRAINING_HOUSEHOLD_COUNT, _PRETRAINING_BATCH_SIZE, _PRETRAINING_RATE = 100, 64, 2e-3
+PROBLEMS = development.PROBLEMS | confirmation.PROBLEMS | held_out.PROBLEMS | unseen.PROBLEMS
+# Per class. Devices whose indexes are equal modulo the number of households share their rows.
+_TRAINING_ROW_COUNT, _TEST_HOUSEHOLD_COUNT, _VALIDATION_HOUSEHOLD_COUNT = 2700 * 64, 768, 1024
+_PRETRAINING_SHAPE, _PRETRAINING_BATCH_SIZE, _PRETRAINING_RATE = (100, 64), 64, 2e-3
 
 
 class ScaleTask:
@@ -26,9 +26,16 @@ class ScaleTask:
     validation_sample_count = 16
 
     def __init__(
-        self, seed: int, problem: str, reports_loss: bool = True, supports_deadlines: bool = False
+        self,
+        seed: int,
+        problem: str,
+        reports_loss: bool = True,
+        supports_deadlines: bool = False,
+        learning_rate: float | None = None,
     ) -> None:
         self._name, self._seed, self._problem = problem, seed, PROBLEMS[problem]
+        if learning_rate is not None:
+            self._problem = self._problem._replace(local_rate=learning_rate)
         self._reports_loss, self.supports_deadlines = reports_loss, supports_deadlines
         self.job_sample_count = self._problem.step_count * self._problem.batch_size
         self._probe = self._generate_rows(0, 2, 2)
@@ -37,7 +44,8 @@ class ScaleTask:
         self.trainer = Trainer(self._problem, self._graph)
         tensors = enumerate(self._graph.tensors)
         self.schema = ModelSchema(tuple(TensorSpec(f"t{n:02}", t.shape) for n, t in tensors))
-        self._rows = self._load_rows(1, HOUSEHOLD_COUNT, ROW_COUNT)
+        self._household_count = _TRAINING_ROW_COUNT // self._problem.row_count
+        self._rows = self._load_rows(1, self._household_count, self._problem.row_count)
         self.test_rows = self._load_rows(2, _TEST_HOUSEHOLD_COUNT, 1)[:, :, 0]
         self._validation_rows = self._load_rows(
             3, _VALIDATION_HOUSEHOLD_COUNT, self.validation_sample_count
@@ -56,12 +64,12 @@ class ScaleTask:
         step_counts: ArrayLike | None = None,
     ) -> tuple[Vector, Vector]:
         """Return the updates and the losses of the jobs that the columns describe."""
-        households = np.multiply(class_indexes, HOUSEHOLD_COUNT, dtype=np.int64)
-        households += np.remainder(device_indexes, HOUSEHOLD_COUNT)
+        households = np.multiply(class_indexes, self._household_count, dtype=np.int64)
+        households += np.remainder(device_indexes, self._household_count)
         jobs = np.empty((len(weights), 4), np.int64)
         jobs[:, 0] = [item.ctypes.data for item in weights]
         jobs[:, 1] = self._rows.ctypes.data + households * self._rows.strides[1]
-        jobs[:, 2] = np.remainder(seeds, ROW_COUNT)
+        jobs[:, 2] = np.remainder(seeds, self._problem.row_count)
         jobs[:, 3] = self._problem.step_count if step_counts is None else step_counts
         updates, losses = self.trainer.train_jobs(jobs)
         return updates, losses if self._reports_loss else np.full_like(losses, np.nan)
@@ -113,7 +121,7 @@ class ScaleTask:
         return np.array(parts, np.float16, order="C")
 
     def _pretrain_weights(self, weights: Vector) -> Vector:
-        rows = self._generate_rows(4, _PRETRAINING_HOUSEHOLD_COUNT, ROW_COUNT, is_pretraining=True)
+        rows = self._generate_rows(4, *_PRETRAINING_SHAPE, is_pretraining=True)
         rows, generator = rows.reshape(-1, rows.shape[-1]), np.random.default_rng(self._seed)
         first, second = np.zeros_like(weights), np.zeros_like(weights)
         for step in range(1, self._problem.pretraining_step_count + 1):

@@ -14,7 +14,6 @@ from benchmarks.policy.scale.problem import Problem
 from benchmarks.policy.scale.storage import get_cached_path
 from fedpace.model.schema import Vector
 
-ROW_COUNT = 64  # Of a household, as in the kernel.
 _LANE_COUNT = 16
 _FLAGS = "-O3 -march=native -mprefer-vector-width=512 -fno-math-errno -Wno-psabi -shared -fPIC"
 
@@ -40,8 +39,8 @@ class Trainer:
         counts = len(self._instructions), graph.slot_count, len(graph.row), self._size
         self._program = np.array((*addresses, *counts), "u8,u8,i4,i4,i4,i4")
         optimizer = ("sgd", "momentum", "adam").index(problem.optimizer)
-        settings = optimizer, problem.batch_size, problem.local_rate, problem.max_gradient_norm
-        self._training = np.array(settings, "i4,i4,f4,f4")
+        settings = optimizer, problem.batch_size, problem.row_count, problem.local_rate
+        self._training = np.array((*settings, problem.max_gradient_norm), "i4,i4,i4,f4,f4")
 
     def compute_loss(self, weights: Vector, rows: Array) -> float:
         return self._call_loss(weights, rows, None)
