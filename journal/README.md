@@ -92,4 +92,5 @@ Each file records one design decision: the problem, every option with its number
 - [Voter membership](voter-membership.md)
 - [What an import checks](import-checks.md)
 - [Which values a compact download may round](rounding-trial.md)
+- [Ways in which the served model got worse](open-wrong-answers-gate.md)
 - [Worker processes](worker-processes.md)

@@ -134,7 +134,7 @@ These are served models with validating devices, on seed 1, at 8cfb7a44. Job cou
 | `gated-mostly_slow` | 1.94 | 0.82 | 1.18 | 1.39 | 1.08 |
 | `deep-radio_window` | 2.86 | 5.22 | 0.28 | 0.23 | 1.00 |
 
-At 9b869ab2, the 14 cases gave 2.23 and 2.28. Only two differ: `forecaster-mostly_slow` had 2.45, and `appliance-outage` 7.06. The latter's served loss now rose from 0.271 to 0.290 in the outage's first half hour, and stayed just above the target for four hours. Seeds 2 and 3 show no rise over 1%, and neither do three seeds without the decay. The decay is probably not the cause: with and without it, the candidates' loss rises alike, from 0.29 to 0.34 within 12 minutes of the outage's start. Why the gate accepted that candidate was not examined. `gated` has the same figures without the decay.
+At 9b869ab2, the 14 cases gave 2.23 and 2.28. Only two differ: `forecaster-mostly_slow` had 2.45, and `appliance-outage` 7.06. The latter's served loss now rose from 0.271 to 0.290 in the outage's first half hour, and stayed just above the target for four hours. Seeds 2 and 3 show no rise over 1%, and neither do three seeds without the decay. The decay is probably not the cause: with and without it, the candidates' loss rises alike, from 0.29 to 0.34 within 12 minutes of the outage's start. [A later entry](open-wrong-answers-gate.md) explains why the gate accepted that candidate. `gated` has the same figures without the decay.
 
 ## Wrong guesses
 

@@ -146,7 +146,7 @@ Devices count equally, whatever their speed, check-in rate or number of rows.
 | Requests get lost | Those older than 95% of the latencies count as lost, unless they are too many for chance. So does an unbroken series of validation requests, as after a crash, of at most 2% of the validators |
 | Offline devices do not answer | A census of up to 4,096 devices groups them by the direction and the magnitudes of their updates. While a group has stopped reporting, devices' evidence accepts nothing. After `absence_timeout_seconds`, the group counts as retired |
 | Only some devices validate or report losses | They count if they are 95% of the census, or at least 30 and spread over its groups, judged over successive groupings. Otherwise probes and slopes decide. Without probes, the validators decide however few they are |
-| Reports can be absurd | While they are a minority, these are discarded: non-finite losses, those above 10,000 times the median, and constant validations and error codes. A negative loss is an error code if it is a whole number, or the trial's only negative value |
+| Reports can be absurd | While they are a minority, these are discarded: non-finite losses, those above 10,000 times the median and [far from every valid loss](open-wrong-answers-gate.md#a-heavy-tailed-loss), and constant validations and error codes. A negative loss is an error code if it is a whole number, or the trial's only negative value |
 
 ### Probes
 

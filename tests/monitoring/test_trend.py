@@ -150,6 +150,21 @@ def test_daily_cycle_is_no_problem_on_its_first_day():
     assert not assess_quality(fleet.state)[1]
 
 
+def test_first_half_day_cannot_tell_a_daily_cycle_from_a_fault():
+    """A group's loss rises for 12 hours. It then falls each night, or stays high."""
+    hours = np.arange(0, 25.1, 0.1)
+    early, late = [], []
+    for phases in (hours, np.minimum(hours, 12)):
+        fleet = ReportingFleet()
+        for index, group_level in enumerate(10 - 8 * np.cos(phases * np.pi / 12)):
+            fleet.report_losses(0.1, group_level, interval_seconds=360)
+            if index == 120:
+                early.append(list(fleet.coordinator.log))
+        late.append(list(assess_quality(fleet.state)[1]))
+    assert early[0] == early[1]
+    assert late == [[], ["training_stalled"]]
+
+
 def test_rise_gives_the_fleets_losses_although_the_group_reported_first():
     driver = TimelineDriver()
     for level, group_level in [(1.0, 1.0), (0.4, 0.4), (0.4, 6.0)]:

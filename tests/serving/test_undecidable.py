@@ -50,3 +50,29 @@ def test_fast_devices_cannot_decide_before_the_first_report_of_the_slow_majority
         ratios.append(np.mean([get_loss(validator, 1) for validator in fleet]))
     assert reports[0] == reports[1] != []
     assert ratios[0] < 0.98 and ratios[1] > 1.05
+
+
+def test_validation_cannot_tell_a_minority_with_wrong_targets_from_a_valid_one():
+    """A quarter of the devices record targets of 10, and the others 1. The model is one value.
+
+    The first fleet's records are true. In the second, all true targets are 1.
+    """
+    fleet, models = create_validators(400), (0.9, 3.25)
+    recorded = {item: 10.0 if index % 4 == 0 else 1.0 for index, item in enumerate(fleet)}
+    ratios, reports = [], []
+    for true_targets, gain in ((recorded, 1), (dict.fromkeys(fleet, 1.0), 10)):
+        # The second fleet's minority has a sensor with the wrong gain.
+        def get_loss(validator, version, true_targets=true_targets, gain=gain):
+            target = true_targets[validator] * (gain if recorded[validator] > 1 else 1)
+            return (models[version] - target) ** 2
+
+        driver = GateDriver(fleet, get_loss)
+        driver.run_trial(600)
+        log = driver.coordinator.log
+        reports.append([item for item in log if isinstance(item, records.ValidationReportRecord)])
+        served, candidate = (
+            np.square(np.subtract(list(true_targets.values()), item)).mean() for item in models
+        )
+        ratios.append(candidate / served)
+    assert reports[0] == reports[1] != []
+    assert ratios[0] < 0.98 and ratios[1] > 1.05

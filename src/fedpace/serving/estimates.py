@@ -12,8 +12,9 @@ from typing import NamedTuple
 from fedpace.serving.state import Estimate
 
 MAX_LOSS = 1e30  # Stands for any larger or non-finite loss.
-# A loss above this multiple of the median is discarded as a defect.
-_ABSURD_RATIO = 1e4
+# A loss is discarded as a defect if it exceeds the first multiple of the median, and the second of
+# every loss that is kept and of the mean in earlier trials.
+_ABSURD_RATIO, _TAIL_GAP_RATIO = 1e4, 1e3
 # A report above this multiple of the 80th percentile is scaled down to it. A tighter limit would
 # hide a tenth of the fleet whose loss really is several times higher.
 _INFLUENCE_RATIO = 10.0
@@ -56,6 +57,8 @@ class LossChange(NamedTuple):
     typical_difference: float
     # With the largest gains cut off. They widen the interval, but make no regression likelier.
     pessimistic: Mean
+    unlimited_served_loss: float
+    concentration: float = 1.0  # Of paired losses: the result of `_compute_concentration`.
 
 
 class SlopeChange(NamedTuple):
@@ -114,12 +117,13 @@ def compute_quantile(
     return next(value for (value, _), total in zip(ordered, totals, strict=True) if total >= limit)
 
 
-def estimate_paired_losses(pairs: Sequence[LossPair]) -> LossChange:
-    """`pairs` holds at least one validation report."""
-    pairs = _select_plausible_pairs(pairs)
+def estimate_paired_losses(pairs: Sequence[LossPair], known_loss: float = 0.0) -> LossChange:
+    """`pairs` holds at least one validation report. `known_loss` is a plausible magnitude."""
+    pairs = _select_plausible_pairs(pairs, known_loss)
     weights = [pair.weight for pair in pairs]
     differences = [pair.candidate - pair.served for pair in pairs]
-    ratios = _compute_influence([max(abs(pair.served), abs(pair.candidate)) for pair in pairs])
+    magnitudes = [max(abs(pair.served), abs(pair.candidate)) for pair in pairs]
+    ratios = _compute_influence(magnitudes)
     limited = compute_mean(_multiply(differences, ratios), weights)
     served_losses = [pair.served for pair in pairs]
     served_loss = compute_mean(_multiply(served_losses, ratios), weights).value
@@ -139,6 +143,8 @@ def estimate_paired_losses(pairs: Sequence[LossPair]) -> LossChange:
         served_median,
         estimate.median_difference,
         _cut_gains(differences, weights),
+        compute_mean(served_losses, weights).value,
+        _compute_concentration(magnitudes),
     )
 
 
@@ -166,9 +172,11 @@ def estimate_arm_losses(
         median_difference=after - before,
         worse_count=0,
     )
-    unlimited = _compare_arms(arms, MAX_LOSS)[0]
+    unlimited, unlimited_served_loss = _compare_arms(arms, MAX_LOSS)
     difference = typical_after - typical_before
-    return LossChange(limited, unlimited, estimate, typical_before, difference, unlimited)
+    return LossChange(
+        limited, unlimited, estimate, typical_before, difference, unlimited, unlimited_served_loss
+    )
 
 
 def estimate_slopes(arms: Sequence[Sequence[ArmValue]]) -> SlopeChange | None:
@@ -216,6 +224,13 @@ def pool_changes(
     weight = _POOLING_DECAY * previous.sample_size / latest.sample_size
     pooled = _combine_means([previous, latest], [weight / (1 + weight), 1 / (1 + weight)])
     return pooled._replace(sample_size=(1 + weight) * latest.sample_size)
+
+
+def _compute_concentration(magnitudes: Sequence[float]) -> float:
+    """Return the mean square over the squared mean: k if one in k has all of the sum."""
+    total = math.fsum(magnitudes)
+    shares = [item / total for item in magnitudes] if total else []
+    return max(1.0, len(shares) * math.fsum(_multiply(shares, shares)))
 
 
 def _cut_gains(values: Sequence[float], weights: Sequence[float]) -> Mean:
@@ -307,13 +322,22 @@ def _select_plausible_losses(arm: Sequence[ArmValue]) -> Sequence[ArmValue]:
     return [item for item in arm if abs(item.value) <= limit] or arm
 
 
-def _compute_absurd_limit(losses: Sequence[float]) -> float:
-    return _ABSURD_RATIO * compute_quantile(list(map(abs, losses)), 0.5) or MAX_LOSS / 2
+def _compute_absurd_limit(losses: Sequence[float], known_loss: float = 0.0) -> float:
+    """A fitted classifier's median loss can be 10^-5 of the few losses that make up its mean.
+
+    Those are the end of a continuous tail, whereas a defect is far from every valid loss.
+    """
+    magnitudes = sorted(map(abs, losses))
+    limit = _ABSURD_RATIO * compute_quantile(magnitudes, 0.5) or MAX_LOSS / 2
+    for magnitude in [known_loss, *magnitudes]:
+        if magnitude <= max(limit, known_loss):
+            limit = max(limit, min(_TAIL_GAP_RATIO * magnitude, MAX_LOSS / 2))
+    return limit
 
 
-def _select_plausible_pairs(pairs: Sequence[LossPair]) -> Sequence[LossPair]:
+def _select_plausible_pairs(pairs: Sequence[LossPair], known_loss: float) -> Sequence[LossPair]:
     """Drop huge and constant losses, and error codes. What most reports share is no defect."""
-    served_limit = _compute_absurd_limit([pair.served for pair in pairs])
+    served_limit = _compute_absurd_limit([pair.served for pair in pairs], known_loss)
     limit = max(_compute_absurd_limit([pair.candidate for pair in pairs]), served_limit)
     # A log-likelihood can be negative, but is not a whole number, and differs between reports.
     negatives = {loss for pair in pairs for loss in pair[1:] if loss < 0}

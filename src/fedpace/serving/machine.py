@@ -145,6 +145,7 @@ def apply_job(state: LedgerState, record: JobRecord) -> bool:
         device = state.find_device(record.device_id)
         invitation = _create_invitation(state, record.device_id, record.time_seconds)
         invitation.version, invitation.arm = record.base_version, probe.arm
+        invitation.cohort_group = groups.get_cohort_group(gate, record.cohort)
         invitation.usual_loss = gate.usual_losses.get(device.device_index) if device else None
         trial.invitations[get_probe_key(record.base_version, record.device_id)] = invitation
         trial.arm_counts[probe.arm] += 1

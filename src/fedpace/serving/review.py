@@ -1,4 +1,4 @@
-"""The sequential test: what a trial's evidence allows now. docs/validation.md has the rules.
+"""The sequential test: what a trial's evidence allows now. See docs/internals/gate.md.
 
 A candidate is accepted once a representative sample puts an upper confidence bound on its change
 below 0. The change is that of the loss or, while losses have confirmed them, that of the slopes.
@@ -20,6 +20,7 @@ from fedpace.serving.estimates import (
     Mean,
 )
 from fedpace.serving.fleet import FleetView
+from fedpace.serving.groups import list_departed_cohorts
 from fedpace.serving.sample import (
     Coverage,
     select_sample,
@@ -39,6 +40,9 @@ _REPORT_COUNTS = {
     Evidence.VALIDATION: (12, 16, 24, 32, 48, 64),
     Evidence.PROBES: (15, 24, 30, 42, 60, 90),
 }
+# A sample of validations must be expected to have this many of the devices that hold the loss.
+_LOSS_HOLDER_COUNT, _MAX_REQUIRED_COUNT = 4, 256
+_TAIL_WINDOW_COUNT = 1024  # Reports.
 WORSE_NORMAL_VALUE, PROMISING_NORMAL_VALUE = 2.2, 1.5
 # Candidates that are probably better, but not significantly, may together raise the loss by at most
 # this share. A gain for a few devices, or a small one, would otherwise never be served.
@@ -77,7 +81,7 @@ class Review:
 
 def get_request_limits(gate: ServingGate, evidence: Evidence, max_count: int) -> tuple[int, int]:
     """Return a new trial's first and last limit, given the most requests that it is worth."""
-    limit = math.ceil(_REQUEST_MARGIN * _REPORT_COUNTS[evidence][gate.strictness])
+    limit = math.ceil(_REQUEST_MARGIN * _get_required_count(gate, evidence))
     max_count = max(max_count, 2 * limit)
     # If only the losses were too few last time, asking for more at once saves a round trip.
     has_slope_gain = any(item.slope_score < -WORSE_NORMAL_VALUE for item in gate.decisions[-1:])
@@ -85,6 +89,25 @@ def get_request_limits(gate: ServingGate, evidence: Evidence, max_count: int) ->
     if evidence == Evidence.VALIDATION:
         limit = max(limit, min(compute_affordable_count(gate), max_count))
     return max_count if needs_losses else limit, max_count
+
+
+def record_loss_tail(gate: ServingGate, loss: LossChange) -> None:
+    """A sample can lack the large losses, so both values rise at once and fall slowly."""
+    share = min(loss.estimate.report_count / _TAIL_WINDOW_COUNT, 0.5)
+    gate.loss_concentration, gate.mean_loss = (
+        max(latest, earlier + share * (latest - earlier))
+        for earlier, latest in (
+            (gate.loss_concentration, loss.concentration),
+            (gate.mean_loss, abs(loss.unlimited_served_loss)),
+        )
+    )
+
+
+def _get_required_count(gate: ServingGate, evidence: Evidence) -> int:
+    count = _REPORT_COUNTS[evidence][gate.strictness]
+    if evidence != Evidence.VALIDATION:
+        return count
+    return max(count, min(round(_LOSS_HOLDER_COUNT * gate.loss_concentration), _MAX_REQUIRED_COUNT))
 
 
 class Reviewer(abc.ABC):
@@ -105,7 +128,7 @@ class Reviewer(abc.ABC):
         self._duration_seconds = now_seconds - trial.start_time_seconds
         self._is_validation = trial.evidence == Evidence.VALIDATION
         self._sample = select_sample(gate, trial, fleet, now_seconds, coverage)
-        self._required_count = _REPORT_COUNTS[trial.evidence][gate.strictness]
+        self._required_count = _get_required_count(gate, trial.evidence)
         self._normal_value = _NORMAL_VALUES[gate.strictness]
         if not (gate.strictness or self._is_validation) and (
             len(self._sample.responses) >= _REPORT_COUNTS[trial.evidence][INITIAL_STRICTNESS]
@@ -143,6 +166,8 @@ class Reviewer(abc.ABC):
         review = self._review
         if self._is_sample_sufficient():
             review.reason = self._judge_sample()
+        if review.reason == DecisionReason.ACCEPTED:
+            review.reason = self._judge_departures()
         if review.reason is None and self._is_outdated():
             review.reason = DecisionReason.CANCELLED
         if review.reason is None and self._is_expired:
@@ -154,6 +179,19 @@ class Reviewer(abc.ABC):
 
     @abc.abstractmethod
     def _judge_sample(self) -> DecisionReason | None: ...
+
+    def _judge_departures(self) -> DecisionReason | None:
+        """Accept unless a cohort has just gone offline. Only a validation can await its members."""
+        review, settings = self._review, self._settings
+        seconds = min(
+            ABSENCE_RATIO * settings.report_timeout_seconds, settings.absence_timeout_seconds
+        )
+        if not (
+            names := list_departed_cohorts(self._gate, self._trial, self._now_seconds - seconds)
+        ):
+            return DecisionReason.ACCEPTED
+        review.wait_cause, review.awaited_cohorts = HoldCause.RARE_COHORT, names
+        return None if self._is_validation else DecisionReason.CANCELLED
 
     def _is_outdated(self) -> bool:
         return False
@@ -241,7 +279,7 @@ def compute_change_ratio(change: Mean, scale: float) -> float:
     return value / max(scale, abs(value)) if value else 0.0
 
 
-def shows_gain(loss: LossChange, normal_value: float, unlimited_normal_value: float = 0.0) -> bool:
+def shows_gain(loss: LossChange, normal_value: float, unlimited_normal_value: float) -> bool:
     """The limit on large reports must neither hide a rare group's regression nor its gain."""
     return loss.unlimited.get_upper_bound(normal_value) < 0 or (
         loss.limited.get_upper_bound(normal_value) < 0

@@ -209,6 +209,9 @@ class ServingGate(GateBase):
     # The `Mean` relative change of the probes' losses, over the trials against the served weights.
     pooled_loss: tuple[float, float, float] | None = None
     loss_excess: float = 0.0  # By which share the served loss may exceed the best earlier one.
+    # Of recent validations: one device in this many holds most of the loss, and the loss's mean.
+    loss_concentration: float = 1.0
+    mean_loss: float = 0.0
     loss_level: LossLevel = msgspec.field(default_factory=LossLevel)
     median_ratio: float = 1.0  # The rise of the median device's loss that acceptances have caused.
     groups: dict[str, GroupHistory] = {}

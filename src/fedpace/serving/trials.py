@@ -17,7 +17,7 @@ from fedpace.serving.fleet import FleetView, describe_fleet
 from fedpace.serving.history import MAX_DECISION_COUNT, MAX_SUMMARY_COUNT, REASONS_WITHOUT_RESULT
 from fedpace.serving.loss_level import record_claimed_gain
 from fedpace.serving.probe_review import ProbeReviewer
-from fedpace.serving.review import Review, get_request_limits
+from fedpace.serving.review import Review, get_request_limits, record_loss_tail
 from fedpace.serving.sample import Coverage, do_slow_devices_agree
 from fedpace.serving.state import (
     INITIAL_STRICTNESS,
@@ -251,6 +251,8 @@ def _learn_from_trial(
     if reason in REASONS_WITHOUT_RESULT:
         return
     gate.slope_scale, gate.has_gradients = review.slope_scale, review.has_gradients
+    if review.loss is not None and trial.evidence == Evidence.VALIDATION:
+        record_loss_tail(gate, review.loss)
     if review.is_level_outdated:
         gate.loss_level.lowest = None
     gate.pooled_loss = review.pooled_loss if reason == DecisionReason.NOT_BETTER else None

@@ -7,14 +7,15 @@ from fedpace.serving import groups
 from fedpace.serving.estimates import (
     LossChange,
     estimate_paired_losses,
+    pool_changes,
 )
 from fedpace.serving.history import REASONS_WITHOUT_RESULT
 from fedpace.serving.review import (
     ABSENCE_RATIO,
+    WORSE_NORMAL_VALUE,
     Reviewer,
     compute_change_ratio,
     is_promising,
-    shows_gain,
 )
 from fedpace.serving.state import (
     Estimate,
@@ -22,6 +23,7 @@ from fedpace.serving.state import (
 )
 
 _LAST_NORMAL_VALUE = 2.0  # For the only look at all of a small fleet's validators.
+_HEAVY_CONCENTRATION = 4.0  # Exponentially distributed losses have a concentration of 2.
 _CLEAR_GAIN_RATIO, _CLEAR_GAIN_TRIAL_COUNT = 0.1, 3
 # Shares of the gate's age. Waiting for the first costs little; after the second, a newer
 # candidate is more promising than further reports.
@@ -34,7 +36,7 @@ class ValidationReviewer(Reviewer):
         pairs = [
             groups.get_loss_pair(item.weight, item.observation) for item in self._sample.responses
         ]
-        loss = review.loss = estimate_paired_losses(pairs)
+        loss = review.loss = estimate_paired_losses(pairs, gate.mean_loss)
         review.groups = groups.estimate_groups(self._trial.invitations.values(), self._settings)
         if len(pairs) < self._required_count and self._lacks_main_losses(loss.estimate):
             return DecisionReason.TOO_FEW_REPORTS
@@ -50,8 +52,13 @@ class ValidationReviewer(Reviewer):
             min(self._normal_value, _LAST_NORMAL_VALUE) if is_last else self._normal_value
         )
         age_seconds = gate.get_age_seconds(self._now_seconds)
+        if not is_last and max(gate.loss_concentration, loss.concentration) > _HEAVY_CONCENTRATION:
+            # The largest gains are then the few reports that matter, so they must not be cut off.
+            loss = loss._replace(pessimistic=loss.unlimited)
+            mean_loss = gate.mean_loss or abs(loss.unlimited_served_loss)
+            review.pooled_loss = pool_changes(gate.pooled_loss, loss.unlimited, mean_loss)
         review.is_promising = is_promising(loss.limited, loss.unlimited)
-        is_better = shows_gain(loss, normal_value) or (is_last and self._has_clear_gain(loss))
+        is_better = self._shows_gain(loss, normal_value) or (is_last and self._has_clear_gain(loss))
         scale = abs(loss.estimate.served_loss)
         review.change_ratio = compute_change_ratio(loss.limited, scale)
         if not (is_better or self._is_harmless(loss.unlimited, loss.pessimistic, scale)):
@@ -61,7 +68,10 @@ class ValidationReviewer(Reviewer):
                 and len(pairs) >= 2 * self._required_count
             ):
                 return DecisionReason.NOT_BETTER
-            return self._await_gain(loss.limited, normal_value)
+            has_limited_gain = loss.limited.get_upper_bound(normal_value) < 0
+            return self._await_gain(
+                loss.unlimited if has_limited_gain else loss.limited, normal_value
+            )
         # A minority that reports false gains must not outweigh a regression on most devices.
         is_costly = loss.typical_difference > tolerance * scale
         if (is_costly and not groups.is_cost_justified(loss)) or (
@@ -71,6 +81,20 @@ class ValidationReviewer(Reviewer):
             return DecisionReason.GROUP_WORSE
         is_waiting_free = self._duration_seconds < _FREE_WAIT_RATIO * age_seconds
         return self._judge_rare_groups(repaying, is_waiting_free)
+
+    def _shows_gain(self, loss: LossChange, normal_value: float) -> bool:
+        """The limit on large reports must neither hide a rare group's regression nor its gain.
+
+        If those hold most of the loss, the others can gain significantly while the mean rises.
+        """
+        # With a heavy tail, only consecutive trials of similar candidates have enough reports.
+        pooled = self._review.pooled_loss
+        if pooled and pooled.get_upper_bound(WORSE_NORMAL_VALUE) < 0 and loss.unlimited.value < 0:
+            return True
+        return loss.unlimited.get_upper_bound(normal_value) < 0 or (
+            loss.limited.get_upper_bound(normal_value) < 0
+            and self._is_harmless(loss.unlimited, loss.pessimistic, abs(loss.unlimited_served_loss))
+        )
 
     def _lacks_main_losses(self, estimate: Estimate) -> bool:
         """Return whether the few devices that hold most of the served loss have not reported."""
