@@ -61,6 +61,7 @@ nodes that answer, and runs today's procedure on its nodes.
 | `WHOLE_ROSTER`: it needs every node of that roster | An old disk and a lagging one start |
 | `EMPTY_DISK_NEEDS_ALL`: if one of them has no roster file, it needs every node of the cluster | Case 3 |
 | `ISOLATED_START`: its two members accept only each other until both have applied one log | Case 2 |
+| `STORE_BEFORE_ADDITION`, `ROSTER_FROM_LOG`, `STORE_ONLY_INCLUSIVE` | [A voter that a cold start adds](#a-full-disk-in-a-pair) is unknown to a later one |
 | `SHRINK_ROSTER`: step 4a | Nothing is lost, but two voters cannot restart |
 
 `test_membership_model.py` has a schedule for each loss, and checks that the rule prevents it.
@@ -109,8 +110,9 @@ nodes need five nodes and four changes, which was not searched; only the argumen
 nodes of the first changes, and `--disable RULE` prints a shortest counterexample.
 
 **Not modelled:** Raft's terms and uncommitted entries (logs are prefixes of one history), snapshots and
-trimming, damaged databases, the cold start's `add_voter` and its refusals for two lost disks, bootstrap, the nonces (assumed to make the
-reports atomic), changes of the node list, addresses, and time. The search proves that progress is
+trimming, damaged databases, an `add_voter` that is interrupted before its commit, the refusals for two lost disks and
+the wait after a proved old disk, bootstrap, the nonces (assumed to make the
+reports atomic), removals from the node list, addresses, and time. The search proves that progress is
 possible, not that a scheduler achieves it. The rules against flapping and for failure domains below only
 select among modelled steps, so they are safe, but their effect is unchecked.
 
@@ -154,6 +156,60 @@ Limits:
 - An empty second member takes the same path, but no test lets an old machine reach it.
 - A machine that was moved by copying its credentials, without `node replace`, shares its certificate.
 
+## Two old disks
+
+They exceed the fault bound, but an operator can restore several machines. In the scenario `cut_off_old_disks`,
+three former voters returned with two, reached no other node, and served version 10 beside the real cluster's 160.
+A cold start already asked every spare for 1 s, and such a node exits once it hears of the real voters.
+
+| Option | Verdict |
+|---|---|
+| Every cold start needs a majority of all nodes | It breaks guarantee 16 without a faulty disk: nine nodes that have lost six could not restart. It misses clusters of up to five nodes, and any that has grown since the copies |
+| The same, without the nodes recorded as absent | It still breaks 16 after a power loss from which only the voters return. Not built |
+| Refuse disks that have been off for long | A wrong clock is within the guarantees, and so is a long outage. Not built |
+| After a proved old disk, every node, as for an empty disk | One dead spare would stop a start that the guarantees cover. Not built |
+| **After a proved old disk, half of the spares, rounded down** | Built |
+
+A committed entry was on two disks. So if one log's commit index exceeds the ends of both others, a disk is old
+for certain, and nothing shows whether a second one is. Voters commit at least two entries a second, so this catches
+three disks unless the newest two stopped within about a second of each other.
+
+**The price:** one old disk beside a lagging voter, with more than half of two or more spares down, now waits for
+a spare or for `lost-nodes`. Before, it started by itself. A pair is exempt, because it lasts only while no spare
+answers, and so are clusters of three or four nodes.
+
+**No evidence reveals the rest.** `test_former_voters.py` pauses all three voters, copies their disks, replaces
+them and restores two. It checks that the three disks equal, byte for byte, those of a crash at that instant, and no
+other node answers in either history. Guarantee 16 requires a start after the crash, and a second test requires it too.
+
+## A full disk in a pair
+
+With A and B voting and B's disk full, release 0.3.0 started A with C. Once C had left the roster, nothing started.
+Giving C a vote is safe only if every later cold start needs C, also one with an old disk of A. So B must record it.
+
+| Option | Verdict |
+|---|---|
+| B deletes its roster file, and counts as empty | After an interrupted attempt, every node is needed, even once B has space |
+| Record the roster in etcd while A and C run without clients | An interruption leaves a voter outside every roster, which is a new kind of state |
+| Store a roster with a far higher epoch | An unused one on an old disk would outrank the real rosters for good |
+| **Store a provisional roster that ranks between etcd's last one and its next** | Built. etcd's epochs step by two. The cold start then takes its existing path |
+
+Each write of the roster file allocates the next one's blocks, so a full disk can still store it. That does not hold
+on a copy-on-write file system, where the start waits for space as before. Only the last removed voter is recalled,
+so two provisional rosters never share an epoch.
+
+Adding `add_voter` to the model needed three rules, and the existing code broke two of them:
+
+- **`ROSTER_FROM_LOG`.** The files can be behind etcd. With the roster {A, B} in etcd and {A, B, C} in the files, C
+  got a vote at once. A later restore of A to a copy with {A, B} then started without C's commits. The state now comes from the
+  first member's whole log. The plan was to read it from that member, but etcd serves no client without a quorum, so
+  the verification's private copy returns it.
+- **`STORE_ONLY_INCLUSIVE`.** A reader looked for a voter outside the roster only if that had two names. With
+  {A, B, D} in etcd and D still a learner, nodes would have stored a roster without the voter C.
+
+The first search did not end, because interrupted attempts can write provisional rosters without limit. It now
+allows one, unless `--provisional-count` says more.
+
 ## What was built
 
 | File | Job |
@@ -185,9 +241,6 @@ Limits:
 - **The upgrade does not wait for the voters.** Once the format is 4 and all three run, one of them creates the
   state. Nobody removes another voter until all three have stored it, which ends their unrecorded rejoins. A disk
   without a roster file counts as empty, which is stricter than an old disk at epoch 0.
-- **`add_voter` can name a node that etcd's roster has dropped,** if no file has that roster yet. The cold start
-  cannot know. A reader that finds such a voter stores nothing, and first adds it to the roster again. This is
-  outside the model. It needs an unusable voter, which is already the one fault.
 - **A voter reads the roster from its own member.** Reading through any member crashed etcd in two tests whose
   leader has a damaged database, and adds probes to an outage. For the same reason, a rejoin that has received
   damaged data reads nothing more from its sender.
@@ -249,10 +302,8 @@ The restart took 30 to 36 s at first: each start asked the removed voter for its
 
 - `EMPTY_DISK_NEEDS_ALL` asks the nodes of the roster in use. A restored disk, an emptied one and a node that
   died before any of today's voters was added can still start as their old cluster, if all three are started.
-- Two old disks exceed the fault bound. A fault scenario returned three former voters with two, and they
-  served their old history. So a cold start now asks every spare node for 1 s in any case, and such a node exits
-  when it hears of the real voters. That leaves three that are cut off from every other node. Requiring half of all
-  nodes for a cold start would close that, but would stop a cluster whose spares are down, without any faulty disk.
+  The model shows that their disks equal those of a cluster of three with one empty disk, which must start.
+- [Two old disks](#two-old-disks) from one instant can form a second cluster behind a partition.
 - A node that dies between entering the roster and its removal blocks a restart of the other two for those
   seconds, as any voter does.
 - `/ready` follows the ledger's list, so a spare fails it for 3 to 5 s of its promotion, and a voter whose vote

@@ -8,41 +8,20 @@ import pytest
 
 from fedpace.errors import UnavailableError
 from fedpace.log.etcd import membership
-from fedpace.log.etcd.roster import read_roster_file
+from fedpace.log.etcd.roster import create_roster, read_roster_file, write_roster_file
 from fedpace.log.ledger_log import Manifest
-from tests.support.etcd_cluster import NAMES, EtcdCluster
+from tests.support.etcd_cluster import NAMES, EtcdCluster, create_voter
 from tests.support.etcd_damage import shift_applied_index, start_on_full_disk
+from tests.support.etcd_rosters import assert_no_member_starts, read_stored_names, replace_voter
 from tests.support.waiting import poll_until, wait_until_async
 
 
 @pytest.fixture
-async def cluster(request, tmp_path):
-    spare_count = getattr(request, "param", 2)
-    async with contextlib.aclosing(EtcdCluster(tmp_path, spare_count=spare_count)) as cluster:
+async def cluster(tmp_path):
+    async with contextlib.aclosing(EtcdCluster(tmp_path, spare_count=2)) as cluster:
         await cluster.initialize_log()
         await cluster.append_records(10)
         yield cluster
-
-
-def read_stored_names(cluster, name):
-    roster = read_roster_file(cluster.get_directory(name).roster_path)
-    return roster and roster.voter_names
-
-
-async def replace_voter(cluster, name, spare_name):
-    cluster.start_nodes(spare_name)
-    await cluster.wait_for_status(spare_name, lambda status: status.roster_epoch)
-    cluster.kill_nodes(name)
-    await cluster.remove_voter(name)
-    await cluster.invite_node(spare_name)
-    await cluster.wait_for_status(spare_name, lambda status: status.is_running)
-    await cluster.append_records(5)
-
-
-async def assert_no_member_starts(cluster, names, expected_reason):
-    for name in names:
-        await cluster.wait_for_status(name, lambda status: expected_reason in status.reason)
-    assert not any(map(cluster.list_children, names))
 
 
 async def test_pair_restarts_with_an_old_disk_and_the_removed_voter_returns(cluster):
@@ -88,37 +67,6 @@ async def test_former_voters_do_not_impersonate_the_cluster(cluster):
     for name in ("node2", "node3"):
         await cluster.wait_for_status(name, lambda status: "to be invited" in status.reason)
         assert not cluster.list_children(name)
-
-
-@pytest.mark.parametrize("cluster", [3], indirect=True)
-async def test_two_old_disks_start_only_if_no_node_knows_better_and_then_exit(cluster):
-    """This exceeds the fault bound. node3 was lost first, so its roster is the first one too."""
-    current_names = ["node4", "node5", "node6"]
-    for name in ("node1", "node2"):
-        cluster.save_running_disk(name)
-    for name, spare_name in zip(reversed(NAMES), current_names, strict=True):
-        await replace_voter(cluster, name, spare_name)
-    for name in ("node1", "node2"):
-        cluster.restore_disk(name)
-    for name in NAMES:
-        cluster.save_disk(name)
-    cluster.start_nodes(*NAMES)
-    await assert_no_member_starts(cluster, NAMES, "to be invited")
-
-    cluster.kill_nodes(*NAMES)
-    cluster.signal_nodes(signal.SIGSTOP, *current_names)
-    for name in NAMES:
-        cluster.restore_disk(name)
-    cluster.start_nodes(*NAMES)
-    await cluster.wait_until_running()
-    cluster.signal_nodes(signal.SIGCONT, *current_names)
-    rosters = cluster.create_rosters()
-    rosters.stored = read_roster_file(cluster.get_directory("node6").roster_path)
-    rosters.adopt_roster(rosters.stored)
-    await asyncio.gather(*(rosters.send_roster(cluster.voters[name]) for name in NAMES))
-    for name in NAMES:
-        assert await cluster.wait_for_exit(name) == 1
-        assert "formed a second cluster" in (cluster.directory / f"{name}.log").read_text()
 
 
 async def test_pair_with_an_empty_disk_starts_once_the_others_are_declared_lost(cluster):
@@ -253,14 +201,80 @@ async def test_roster_regains_the_removed_voter_that_a_cold_start_needed(cluster
     await cluster.verify_recovery()
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a full disk stores no larger roster")
 async def test_removed_voter_replaces_a_full_disk_of_the_pair_in_a_cold_start(cluster):
     cluster.kill_nodes("node3")
     await cluster.remove_voter("node3")
     cluster.kill_nodes("node1", "node2")
     start_on_full_disk(cluster, "node2")
+    cluster.save_disk("node1")
+    cluster.start_nodes("node1")
+    await cluster.wait_for_status("node1", lambda status: "only node=node1 has" in status.reason)
+    assert read_stored_names(cluster, "node1") == ["node1", "node2"]
+    cluster.start_nodes("node3")
+    await cluster.wait_until_running(["node1", "node3"])
+    await cluster.append_records(5)
+
+    # Only node3 has these records now, and only node2's file says so.
+    cluster.kill_nodes(*NAMES)
+    cluster.restore_disk("node1")
+    cluster.start_nodes("node1", "node2")
+    await assert_no_member_starts(cluster, ["node1", "node2"], "needs node3 (")
+    cluster.start_nodes("node3", "node4")
+    await cluster.verify_recovery()
+
+
+async def test_removed_voter_gets_no_vote_unless_the_full_disk_stores_that(cluster):
+    cluster.kill_nodes("node3")
+    await cluster.remove_voter("node3")
+    cluster.kill_nodes("node1", "node2")
+    path = cluster.get_directory("node2").roster_path.with_suffix(".next")
+    path.unlink()
+    path.mkdir()
+    start_on_full_disk(cluster, "node2")
     cluster.start_nodes("node1", "node3")
-    await cluster.wait_for_status(
-        "node1", lambda status: status.is_running or "only node=node1 has" in status.reason
-    )
-    assert (await cluster.read_status("node1")).is_running
+    await cluster.wait_for_status("node1", lambda status: "cannot store the" in status.reason)
+    assert not cluster.list_children("node3")
+
+
+async def test_etcd_supersedes_a_provisional_roster_that_no_cold_start_used(cluster):
+    cluster.kill_nodes("node3")
+    await cluster.remove_voter("node3")
+    state = (await cluster.create_changes().read_membership()).state
+    cluster.kill_nodes("node1", "node2")
+    provisional = state.build_cold_start_roster(["node1", "node2"], "node3")
+    write_roster_file(cluster.get_directory("node2").roster_path, provisional)
+    cluster.start_nodes(*NAMES)
+    await cluster.verify_recovery()
+    for name in NAMES:
+        roster = read_roster_file(cluster.get_directory(name).roster_path)
+        assert (roster.epoch > provisional.epoch, roster.is_provisional) == (True, False)
+
+
+async def test_cold_start_restores_a_voter_whose_successor_no_file_names(cluster):
+    """etcd's roster already has node4 as a learner in place of node3. node2's disk is then full."""
+    paths = [cluster.get_directory(name).roster_path for name in ("node1", "node2")]
+    content = paths[0].read_bytes()
+    cluster.kill_nodes("node3")
+    await cluster.remove_voter("node3")
+    cluster.start_nodes("node4", FEDPACE_FAILPOINT="gate.before_promote")
+    await cluster.invite_node("node4")
+    assert await cluster.wait_for_exit("node4") == -signal.SIGKILL
+    cluster.kill_nodes("node1", "node2", "node4")
+    for path in paths:
+        path.write_bytes(content)
+    start_on_full_disk(cluster, "node2")
+    cluster.start_nodes("node1", "node3")
+    await cluster.wait_until_running(["node1", "node3"])
+    state = (await poll_until(cluster.create_changes().finish_change)).state
+    assert state.roster.voter_names == list(NAMES)
+    assert {tuple(read_stored_names(cluster, name)) for name in NAMES} == {NAMES}
+
+
+def test_roster_file_is_replaced_without_allocating_space(tmp_path):
+    path, roster = tmp_path / "roster", create_roster(map(create_voter, NAMES))
+    write_roster_file(path, roster)
+    reserve = path.with_suffix(".next").stat()
+    write_roster_file(path, roster.raise_epoch())
+    assert read_roster_file(path) == roster.raise_epoch()
+    assert path.stat().st_ino == reserve.st_ino
+    assert path.stat().st_size < 512 * reserve.st_blocks

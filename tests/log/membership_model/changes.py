@@ -14,21 +14,37 @@ def list_change_steps(state, bounds):
         yield from list_roster_copies(state)
     if not list_quorums(state):
         return
-    for index, node in enumerate(state.nodes):
-        # Elsewhere a newer file only forbids cold starts, so the search omits it.
-        is_relevant = (
-            index in state.rosters[-1] or index == state.faulty_index or node.epoch == NONE
-        )
-        if is_relevant and node.epoch < state.epoch:
-            yield (
-                ("store_roster", index),
-                state.replace_node(index, node._replace(epoch=state.epoch)),
+    is_storable = not (state.has_unlisted_voter and bounds.has_rule(Rule.STORE_ONLY_INCLUSIVE))
+    if is_storable:
+        yield from list_roster_stores(state)
+    if state.node_counts[-1] < bounds.node_count:
+        successor = state.append_roster(state.ledger_roster, added_node_count=1)
+        if not is_storable:
+            successor = successor._replace(
+                unstored_epochs=state.unstored_epochs | {successor.epoch}
             )
+        yield ("add_node", state.node_counts[-1]), successor
+    if state.has_unlisted_voter or state.is_provisional:
+        indexes = state.voter_indexes if state.has_unlisted_voter else state.ledger_roster
+        yield ("follow_cold_start",), state.append_roster(indexes)._replace(is_roster_stored=False)
+    if state.has_unlisted_voter:  # Every change begins with the step above.
+        return
     yield from list_removals(state, bounds)
     if state.change is None:
         yield from list_pair_steps(state, bounds)
     elif state.change.is_promotion:
         yield from list_promotion_steps(state, bounds)
+
+
+def list_roster_stores(state):
+    epoch = state.ledger_epoch
+    for index, node in enumerate(state.nodes):
+        # Elsewhere a newer file only forbids cold starts, so the search omits it.
+        is_relevant = (
+            index in state.ledger_roster or index == state.faulty_index or node.epoch == NONE
+        )
+        if is_relevant and node.epoch < epoch:
+            yield ("store_roster", index), state.replace_node(index, node._replace(epoch=epoch))
 
 
 def list_roster_copies(state):
@@ -51,10 +67,9 @@ def record_removal(state, index, member_id):
 
 
 def record_roster(state, indexes):
-    roster = frozenset(indexes)
-    if roster == state.rosters[-1]:
+    if frozenset(indexes) == state.ledger_roster:
         return state
-    return state._replace(rosters=(*state.rosters, roster), is_roster_stored=False)
+    return state.append_roster(indexes)._replace(is_roster_stored=False)
 
 
 def list_removals(state, bounds):
@@ -84,20 +99,21 @@ def list_pair_steps(state, bounds):
         return
     if bounds.has_rule(Rule.SHRINK_ROSTER):
         yield ("shrink_roster",), record_roster(state, voter_indexes)
-    for index in range(bounds.node_count):
+    for index in range(state.node_counts[-1]):
         if is_settled and index not in voter_indexes and can_begin_change(state, bounds, index):
             member_id = state.change_count + 1
             successor = record_roster(state, [*voter_indexes, index])._replace(
                 change=Request(True, index, member_id), change_count=state.change_count + 1
             )
-            learner = create_node_without_log(successor.epoch, member_id)
+            learner = create_node_without_log(successor.ledger_epoch, member_id)
             yield ("add_learner", index), successor.replace_node(index, learner)
 
 
 def list_promotion_steps(state, bounds):
     _, index, member_id = state.change
     learner = state.nodes[index]
-    stored_count = sum(state.nodes[voter].epoch == state.epoch for voter in state.voter_indexes)
+    epochs = [state.nodes[voter].epoch for voter in state.voter_indexes]
+    stored_count = epochs.count(state.ledger_epoch)
     required_count = 2 if bounds.has_rule(Rule.STORE_BEFORE_PROMOTION) else 1
     is_stored = state.is_roster_stored or stored_count >= required_count
     if learner.is_running and learner.is_complete and is_stored:

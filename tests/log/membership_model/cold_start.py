@@ -7,6 +7,7 @@ interrupted after it has changed the disks.
 
 import itertools
 
+from tests.log.membership_model.additions import list_addition_steps
 from tests.log.membership_model.faults import list_disk_contents
 from tests.log.membership_model.state import (
     NONE,
@@ -37,9 +38,10 @@ def list_start_steps(state, bounds):
         return
     for content in list_disk_contents(state):
         # Any other node that answers may have stored a roster that its own members have not.
-        for indexes, _ in list_participants(content, bounds, range(len(state.rosters))):
+        for indexes, _ in list_participants(content, bounds, state.list_storable_epochs()):
             if running_indexes.isdisjoint(indexes):
                 yield from list_cold_starts(content, bounds, indexes)
+                yield from list_addition_steps(content, bounds, indexes)
 
 
 def list_plain_restarts(state):
@@ -63,7 +65,7 @@ def list_participants(state, bounds, known_epochs):
             required_indexes = indexes
             has_empty_disk = any(epochs[index] == NONE for index in indexes)
             if has_empty_disk and bounds.has_rule(Rule.EMPTY_DISK_NEEDS_ALL):
-                required_indexes = range(bounds.node_count)
+                required_indexes = range(state.node_counts[epoch])
             is_newest = all(epochs[index] <= epoch for index in required_indexes)
             if is_newest or not bounds.has_rule(Rule.NEWEST_ROSTER):
                 yield indexes, set(required_indexes)

@@ -31,7 +31,7 @@ def list_disk_contents(state):
     """
     for index, node in enumerate(state.nodes):
         if node.member_id == UNREAD:
-            epochs = range(state.epoch + 1)
+            epochs = state.list_storable_epochs()
             logs = [(NONE, NONE)] + [
                 (configuration[index], log_index)
                 for log_index, configuration in enumerate(state.configurations)

@@ -48,7 +48,7 @@ def format_label(label):
 
 def replay_schedule(bounds, schedule):
     """Return every state in which `schedule` can end, or none if a step is not allowed."""
-    states = {create_initial_state(bounds.node_count)}
+    states = {create_initial_state(bounds)}
     for step in schedule:
         states = {
             successor
@@ -89,7 +89,8 @@ def find_violation(state, bounds):
 
 
 def is_serving(state):
-    return state.change is None and bool(list_quorums(state))
+    is_changing = state.change is not None or state.is_provisional or state.has_unlisted_voter
+    return not is_changing and bool(list_quorums(state))
 
 
 def needs_only_voters(state, bounds):
@@ -98,7 +99,7 @@ def needs_only_voters(state, bounds):
 
 
 def check_model(bounds):
-    states = [create_initial_state(bounds.node_count)]
+    states = [create_initial_state(bounds)]
     state_indexes = {states[0]: 0}
     parent_indexes = array("i", [NONE])
     # The steps other than faults, by the index of their successor.

@@ -25,6 +25,9 @@ class Rule(enum.Enum):
     EMPTY_DISK_NEEDS_ALL = "If one of them has no roster file, it needs every node of the cluster."
     ISOLATED_START = "Its two members accept only each other until both have applied one log."
     NEWEST_LOG = "The first member gets the newest log, even that of a removed member."
+    STORE_BEFORE_ADDITION = "A cold start adds a voter only once its nodes store a roster with it."
+    ROSTER_FROM_LOG = "That roster follows the last one in the log, not the last one in a file."
+    STORE_ONLY_INCLUSIVE = "No node stores a roster that lacks one of etcd's voters."
     SHRINK_ROSTER = "The roster drops a removed voter, even without a spare node."
 
 
@@ -35,6 +38,10 @@ class Bounds(NamedTuple):
     # The nodes of the first changes. The initial voters are symmetric, so fixing one loses nothing.
     changed_nodes: tuple[int, ...] = (2,)
     disabled_rule: Rule | None = None
+    # The last nodes are not in the first node list, and can be added to it.
+    added_node_count: int = 0
+    # The number of provisional rosters. An interrupted cold start can write one without a change.
+    provisional_count: int = 1
 
     def has_rule(self, rule):
         return rule is not self.disabled_rule
@@ -68,8 +75,10 @@ class State(NamedTuple):
     nodes: tuple[Node, ...]
     # etcd's committed configurations. Each has the voting member ID of every node, or NONE.
     configurations: tuple[tuple[int, ...], ...]
-    # The ledger's rosters by epoch. Each is the set of nodes that a cold start needs.
+    # The rosters by epoch. Each is the set of nodes that a cold start needs.
     rosters: tuple[frozenset[int], ...]
+    # By epoch, the length of the node list.
+    node_counts: tuple[int, ...]
     # The ledger's unfinished change.
     change: Request | None = None
     requests: frozenset[Request] = frozenset()
@@ -79,6 +88,11 @@ class State(NamedTuple):
     is_faulty_disk_old: bool = False
     # Whether a promotion has been committed since the roster last changed.
     is_roster_stored: bool = True
+    # Whether the last roster is from a cold start. The ledger then has the one before it.
+    is_provisional: bool = False
+    provisional_count: int = 0
+    # The epochs that no file has had, because their roster lacked a voter from the start.
+    unstored_epochs: frozenset[int] = frozenset()
 
     @property
     def voter_indexes(self):
@@ -87,6 +101,29 @@ class State(NamedTuple):
     @property
     def epoch(self):
         return len(self.rosters) - 1
+
+    @property
+    def ledger_epoch(self):
+        return self.epoch - self.is_provisional
+
+    @property
+    def ledger_roster(self):
+        return self.rosters[self.ledger_epoch]
+
+    @property
+    def has_unlisted_voter(self):
+        return not self.ledger_roster.issuperset(self.voter_indexes)
+
+    def list_storable_epochs(self):
+        return [epoch for epoch in range(self.epoch + 1) if epoch not in self.unstored_epochs]
+
+    def append_roster(self, indexes, *, added_node_count=0, is_provisional=False):
+        return self._replace(
+            rosters=(*self.rosters, frozenset(indexes)),
+            node_counts=(*self.node_counts, self.node_counts[-1] + added_node_count),
+            is_provisional=is_provisional,
+            provisional_count=self.provisional_count + is_provisional,
+        )
 
     def replace_node(self, index, node):
         return State((*self.nodes[:index], node, *self.nodes[index + 1 :]), *self[1:])
@@ -110,7 +147,9 @@ def stop_node(node):
     return node._replace(is_running=False, applied_index=applied_index)
 
 
-def create_initial_state(node_count):
-    spare_count = node_count - 3
+def create_initial_state(bounds):
+    spare_count = bounds.node_count - 3
     nodes = (Node(0, 0, 0, True, True, 0),) * 3 + (create_node_without_log(0),) * spare_count
-    return State(nodes, ((0, 0, 0) + (NONE,) * spare_count,), (frozenset(range(3)),))
+    configuration = (0, 0, 0) + (NONE,) * spare_count
+    listed_count = bounds.node_count - bounds.added_node_count
+    return State(nodes, (configuration,), (frozenset(range(3)),), (listed_count,))

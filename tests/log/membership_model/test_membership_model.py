@@ -35,12 +35,18 @@ COUNTEREXAMPLES = {
         cold_start(1,0)""",
     Rule.NEWEST_LOG: """record_removal(2) commit_removal(2,0,2) erase_disk(0) stop_members(0,1,2)
         cold_start(1,0)""",
+    Rule.STORE_BEFORE_ADDITION: f"""{REMOVE_NODE_2} shrink_roster() store_roster(0) store_roster(1)
+        stop_members(0,1) add_voter(0,2) restore_old_disk(0) cold_start(1,0)""",
+    Rule.ROSTER_FROM_LOG: f"""{REMOVE_NODE_2} shrink_roster() stop_members(0,1,2) add_voter(0,2)
+        restore_old_disk(0) cold_start(1,0)""",
+    Rule.STORE_ONLY_INCLUSIVE: f"""{REMOVE_NODE_2} shrink_roster() stop_members(0,1,2)
+        set_roster(0,1,2) add_voter(0,2) add_node(3) restore_old_disk(0) cold_start(1,0)""",
 }
 
 
 def can_schedule_lose_commit(schedule, disabled_rule):
-    states = search.replay_schedule(Bounds(4, 3, disabled_rule=disabled_rule), schedule.split())
-    return any(map(search.can_lose_commit, states))
+    bounds = Bounds(4, 3, disabled_rule=disabled_rule, added_node_count=schedule.count("add_node"))
+    return any(map(search.can_lose_commit, search.replay_schedule(bounds, schedule.split())))
 
 
 @pytest.mark.parametrize(("node_count", "change_count"), [(3, 2), (4, 1)])
@@ -53,6 +59,26 @@ def test_every_reachable_state_is_safe_and_can_resume_service(node_count, change
 def test_commit_is_lost_only_without_the_rule(rule):
     assert can_schedule_lose_commit(COUNTEREXAMPLES[rule], rule)
     assert not can_schedule_lose_commit(COUNTEREXAMPLES[rule], None)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no disk knows the added node")
+def test_former_voters_do_not_impersonate_the_cluster_from_before_a_node_was_added():
+    """Two faulty disks: node 0 is restored, and the former voter 1 was emptied."""
+    assert not can_schedule_lose_commit(
+        f"add_node(3) {COUNTEREXAMPLES[Rule.EMPTY_DISK_NEEDS_ALL]}", None
+    )
+
+
+def test_those_former_voters_have_the_disks_of_three_nodes_that_must_start():
+    def list_disks(schedule):
+        states = search.replay_schedule(Bounds(4, 3, added_node_count=1), schedule.split())
+        return {
+            tuple(node._replace(is_complete=None) for node in state.nodes[:3]) for state in states
+        }
+
+    expected = list_disks("erase_disk(1) stop_members(0,1,2) cold_start(2,0)")
+    assert expected
+    assert expected <= list_disks(f"add_node(3) {COUNTEREXAMPLES[Rule.EMPTY_DISK_NEEDS_ALL]}")
 
 
 @pytest.mark.parametrize(

@@ -6,6 +6,7 @@
 3. In every other attempt, each member with free space verifies a copy of its data. A verified
    member is preferred below, and only its database may be copied to another.
 4. One member gets the entries of any newer log, starts alone, and tells which members are voters.
+   If the only other voter has a full disk, the former voter first returns to the roster.
 5. One other starts, and accepts only the first as a peer: with an old or empty disk, it could elect
    a removed member that still runs. The first has applied every removal, so it needs no isolation.
    No client can reach either until they have compared their data. If it differs, both stop.
@@ -25,12 +26,20 @@ import msgspec
 import structlog
 
 from fedpace.errors import UnavailableError
+from fedpace.ledger.records import VOTER_COUNT
 from fedpace.log.etcd import log_transfer, recovery_plan
 from fedpace.log.etcd.gate_client import GateClient
-from fedpace.log.etcd.gate_messages import Command, StartCommand, StopReport, SupervisorStatus
+from fedpace.log.etcd.gate_messages import (
+    Command,
+    SetRosterCommand,
+    StartCommand,
+    StopReport,
+    SupervisorStatus,
+)
 from fedpace.log.etcd.gateway import get_peer_url
 from fedpace.log.etcd.membership import EtcdMember, map_peer_urls
 from fedpace.log.etcd.process import InitialCluster
+from fedpace.log.etcd.roster import FIXED_EPOCH, VoterState
 from fedpace.log.etcd.roster_tracker import RosterTracker
 from fedpace.runtime.failpoints import reach_failpoint
 
@@ -115,9 +124,14 @@ class ColdStartCoordinator:
         reach_failpoint("gate.after_first_start")
         voters = list(self._client.voters.values())
         voting_names = recovery_plan.list_voting_names(members, voters)
-        second_name, keeps_data = recovery_plan.choose_second_member(
-            first_name, reports, members, voting_names, self._diverged_pairs, rotation_count
-        )
+        try:
+            second_name, keeps_data = recovery_plan.choose_second_member(
+                first_name, reports, members, voting_names, self._diverged_pairs, rotation_count
+            )
+        except recovery_plan.FullDiskError:
+            if len(voters) < VOTER_COUNT:
+                await self._recall_former_voter(first_name, reports)
+            raise
         _logger.info(
             "etcd cold start",
             positions={name: item.wal.position for name, item in reports.items() if item.wal},
@@ -125,7 +139,11 @@ class ColdStartCoordinator:
             started=[first_name, second_name],
         )
         if second_name not in voting_names:
-            reports[first_name] = await self._client.stop_member(first_name)
+            if self._rosters.newest.epoch == FIXED_EPOCH:
+                reports[first_name] = await self._client.stop_member(first_name)
+            else:
+                state = await self._stop_and_read_state(first_name, reports)
+                await self._store_roster(state, voting_names, second_name, reports)
             new_voter = self._client.voters[second_name]
             await log_transfer.add_voter(self._client, first_name, members, new_voter, reports)
             members = await self._start_alone(first_name, reports[first_name], attempt_id)
@@ -149,8 +167,52 @@ class ColdStartCoordinator:
         for name, report in reports.items():
             if name not in statuses or statuses[name].nonce != report.nonce:
                 raise UnavailableError(f"node={name} did not stay stopped")
-        await self._rosters.confirm_roster(statuses)
+        has_old_disk = recovery_plan.has_old_disk(reports)
+        await self._rosters.confirm_roster(statuses, has_old_disk=has_old_disk)
         return reports
+
+    async def _recall_former_voter(self, first_name: str, reports: dict[str, StopReport]) -> None:
+        """If the former voter answers, add it to the pair's roster. That ends this attempt."""
+        state = await self._stop_and_read_state(first_name, reports)
+        if (voter := state.former_voter) and await self._rosters.can_join_cold_start(voter):
+            _logger.warning("a cold start recalls the former voter", name=voter.name)
+            await self._store_roster(state, list(reports), voter.name, reports)
+
+    async def _stop_and_read_state(self, name: str, reports: dict[str, StopReport]) -> VoterState:
+        """Return the state after the whole log of `name`, and update that member's report."""
+        state, log = reports[name].voter_state, reports[name].wal
+        report = await self._client.stop_member(name)
+        if state is None:  # It was not verified, or has since received another member's entries.
+            await self._client.start_verification(name, Command(report.nonce))
+            while (await self._client.read_status(name)).phase == "starting":
+                await asyncio.sleep(POLL_SECONDS)
+            report = await self._client.stop_member(name)
+            state = report.voter_state
+        if state is None or not (log and report.wal and log.position == report.wal.position):
+            raise UnavailableError(f"the data of node={name} needs a verification")
+        reports[name] = report
+        return state
+
+    async def _store_roster(
+        self,
+        state: VoterState,
+        pair_names: list[str],
+        new_name: str,
+        reports: Mapping[str, StopReport],
+    ) -> None:
+        """Make every later cold start need `new_name`, before it votes (STORE_BEFORE_ADDITION).
+
+        The files may be behind `state`, and an old disk may hold any roster up to that one.
+        """
+        roster = state.build_cold_start_roster(pair_names, new_name)
+        if roster is None or roster.epoch < self._rosters.newest.epoch:
+            raise UnavailableError(
+                f"node={new_name} cannot vote beside {pair_names}: the roster in etcd's log has "
+                f"epoch={state.roster.epoch} and voters={state.roster.voter_names}"
+            )
+        # This node is last, since a change of its roster cancels the attempt.
+        for name in sorted(reports, key=lambda name: name == self._client.node_name):
+            await self._client.set_roster(name, SetRosterCommand(reports[name].nonce, roster))
 
     async def _bootstrap_cluster(self, reports: Mapping[str, StopReport]) -> None:
         peer_urls = {name: str(get_peer_url(voter)) for name, voter in self._client.voters.items()}

@@ -19,6 +19,7 @@ from fedpace.log.etcd.gate_messages import (
     MEMBERS_CALL,
     REACHABLE_CALL,
     READ_LOG_CALL,
+    SET_ROSTER_CALL,
     START_CALL,
     STATUS_CALL,
     STOP_CALL,
@@ -27,6 +28,7 @@ from fedpace.log.etcd.gate_messages import (
     Command,
     ExtendLogCommand,
     ReadLogCommand,
+    SetRosterCommand,
     StartCommand,
     StopReport,
     SupervisorStatus,
@@ -131,6 +133,9 @@ class GateClient:
 
     async def start_verification(self, name: str, command: Command) -> None:
         await self._call_voter(name, VERIFY_CALL, command, SupervisorStatus)
+
+    async def set_roster(self, name: str, command: SetRosterCommand) -> None:
+        await self._call_voter(name, SET_ROSTER_CALL, command, SupervisorStatus)
 
     async def read_log(self, name: str, command: ReadLogCommand) -> LogTail:
         return await self._call_voter(name, READ_LOG_CALL, command, LogTail)

@@ -7,7 +7,7 @@ import msgspec
 from fedpace.ledger.records import Member
 from fedpace.log.etcd.process import InitialCluster
 from fedpace.log.etcd.raft_log import LogTail
-from fedpace.log.etcd.roster import FIXED_EPOCH, Roster
+from fedpace.log.etcd.roster import FIXED_EPOCH, Roster, VoterState
 from fedpace.log.etcd.verification import Fingerprint
 from fedpace.log.etcd.wal import WalState
 
@@ -27,6 +27,7 @@ READ_LOG_CALL = "gate.read_log"
 EXTEND_LOG_CALL = "gate.extend_log"
 ROSTER_CALL = "gate.roster"
 STORE_ROSTER_CALL = "gate.store_roster"
+SET_ROSTER_CALL = "gate.set_roster"
 INVITE_CALL = "gate.invite"
 
 
@@ -90,6 +91,8 @@ class StopReport(msgspec.Struct):
     is_unchecked: bool = False
     # The PEM certificate that the member presents to its peers. Releases before 0.4 send none.
     certificate: bytes = b""
+    # With `is_verified`: the state after the whole log, which etcd serves only with a quorum.
+    voter_state: VoterState | None = None
 
 
 class Command(msgspec.Struct):
@@ -103,6 +106,10 @@ class ReadLogCommand(Command):
 
 class ExtendLogCommand(Command):
     tail: LogTail
+
+
+class SetRosterCommand(Command):
+    roster: Roster
 
 
 class StartCommand(Command):

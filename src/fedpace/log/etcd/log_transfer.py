@@ -51,7 +51,7 @@ async def _extend_log(
     client: GateClient, name: str, tail: LogTail, reports: dict[str, StopReport]
 ) -> None:
     report = await client.extend_log(name, ExtendLogCommand(reports[name].nonce, tail))
-    reports[name].wal = report.wal
+    reports[name].wal, reports[name].voter_state = report.wal, None
     reach_failpoint("gate.during_extension")
 
 

@@ -19,6 +19,7 @@ from fedpace.log.etcd.process import (
     build_command,
     create_private_voter,
 )
+from fedpace.log.etcd.roster import VoterState
 from fedpace.log.etcd.snapshot_guard import SnapshotGuard
 from fedpace.log.etcd.threads import run_to_completion
 from fedpace.runtime.failpoints import reach_failpoint
@@ -42,6 +43,7 @@ class LocalMember:
         self.has_replayed_log = False
         # Whether the stopped member passed `verify_stopped_data`. The next report clears it.
         self.is_verified: bool | None = None
+        self.verified_state: VoterState | None = None
         # The data is that of a learner which has not passed its check, and not worth keeping.
         self.is_unchecked_learner = False
         # The last database file that was verified. A snapshot from the leader replaces the file.
@@ -151,7 +153,9 @@ class LocalMember:
         self.is_verified = False
         if not self.is_corrupt:
             with self._record_corruption():
-                await verify_stopped_member(self.directory, self.voter, self._tls, self._gateway)
+                self.verified_state = await verify_stopped_member(
+                    self.directory, self.voter, self._tls, self._gateway
+                )
             self.is_verified = True
 
     async def verify_received_data(self, others: list[Member]) -> None:

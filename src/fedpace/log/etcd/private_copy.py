@@ -16,6 +16,7 @@ from fedpace.log.etcd.process import (
     build_command,
     create_private_voter,
 )
+from fedpace.log.etcd.roster import VoterState
 from fedpace.log.etcd.threads import run_to_completion
 from fedpace.log.etcd.verification import verify_records
 from fedpace.runtime.private_copy import copy_private_tree
@@ -47,9 +48,10 @@ async def start_private_copy(
 
 async def verify_stopped_member(
     directory: MemberDirectory, member: Member, tls: TlsFiles, gateway: Gateway
-) -> None:
+) -> VoterState | None:
     """Check without a second member that the database has exactly the records of the WAL.
 
+    Return the state of the voters after the WAL's last entry.
     CorruptionError proves damage. UnavailableError means that the check is not possible.
     """
     target = await run_to_completion(directory.prepare_copy)
@@ -57,6 +59,8 @@ async def verify_stopped_member(
         expected = await run_to_completion(partial(_compute_versions, directory, member))
         async with start_private_copy(directory, target, member, tls) as (process, voter):
             await process.run_until_exit(_verify_database(gateway, voter, expected))
+            root = await keyspace.read_local_root(gateway, voter)
+            return root.voter_state if root else None
     finally:
         await run_to_completion(directory.delete_copy)
 

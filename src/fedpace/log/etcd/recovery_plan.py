@@ -32,6 +32,10 @@ class DataLossError(UnavailableError):
         )
 
 
+class FullDiskError(UnavailableError):
+    """No node of the roster has the space to start as the second member."""
+
+
 def is_new_installation(reports: Mapping[str, StopReport]) -> bool:
     """Return whether no leader was ever elected. One old disk with a marker does not suffice."""
     return all(
@@ -55,6 +59,13 @@ def rank_logs(reports: Mapping[str, StopReport], rotation_count: int) -> dict[st
     names = _rotate_names(names, rotation_count)
     names.sort(key=lambda name: logs[name].position, reverse=True)
     return {name: logs[name] for name in names}
+
+
+def has_old_disk(reports: Mapping[str, StopReport]) -> bool:
+    """Return whether only one log has an entry that it marks as committed, and so two once had."""
+    logs = [report.wal for report in reports.values() if report.wal is not None]
+    commit_index = max((log.commit_index for log in logs), default=0)
+    return sum(log.position[1] >= commit_index for log in logs) == 1
 
 
 def find_diverged_pairs(statuses: Mapping[str, SupervisorStatus]) -> set[NamePair]:
@@ -201,7 +212,7 @@ def choose_second_member(
 
         return min(names, key=rate_log), False
     if not other_names:
-        raise UnavailableError(f"only node={first_name} has enough free space for etcd")
+        raise FullDiskError(f"only node={first_name} has enough free space for etcd")
     # etcd may hang on data whose verification did not end.
     names = _rotate_names(other_names, rotation_count)
     return min(names, key=lambda name: reports[name].is_verified is None), True

@@ -6,6 +6,8 @@ which a cold start learns which nodes it needs. The roster always includes etcd'
 before a promotion, and shrinks after a removal.
 """
 
+import contextlib
+import os
 import secrets
 import time
 from collections.abc import Collection, Iterable
@@ -17,10 +19,14 @@ import msgspec
 from fedpace.errors import CorruptionError
 from fedpace.ledger.records import Member
 from fedpace.log.log_encoding import add_checksum, verify_checksum
-from fedpace.runtime.durability import create_directory, replace_file
+from fedpace.runtime.durability import create_directory, sync_path
 
 # The epoch of the three fixed voters of format 3, which has no VoterState and no roster files.
 FIXED_EPOCH = 0
+# etcd's rosters are this far apart, so that a provisional one can rank between two of them.
+_EPOCH_STEP = 2
+# A roster can grow by about 150 nodes before it exceeds the reserve that its predecessor left.
+_RESERVE_MARGIN_BYTES = 16 << 10
 # Format 4, and then a byte that MessagePack never uses. No manifest's own data starts with both.
 _STATE_PREFIX = b"\x04\xc1"
 
@@ -32,6 +38,8 @@ class Roster(msgspec.Struct, frozen=True):
     spares: tuple[Member, ...] = ()
     epoch: int = FIXED_EPOCH
     cluster_token: str = ""  # Equal in all rosters of one etcd cluster.
+    # A cold start has derived it from etcd's last roster. It exists only in files.
+    is_provisional: bool = False
 
     @property
     def voter_names(self) -> list[str]:
@@ -48,7 +56,15 @@ class Roster(msgspec.Struct, frozen=True):
         spares = tuple(node.remove_etcd_ports() for node in ordered if node.name not in voter_names)
         if (voters, spares) == (self.voters, self.spares):
             return self
-        return msgspec.structs.replace(self, voters=voters, spares=spares, epoch=self.epoch + 1)
+        return msgspec.structs.replace(self.raise_epoch(), voters=voters, spares=spares)
+
+    def overrides(self, other: "Roster") -> bool:
+        """Return whether this is a provisional roster that etcd's `other` does not succeed."""
+        is_same_cluster = self.cluster_token == other.cluster_token
+        return self.is_provisional and is_same_cluster and self.epoch > other.epoch
+
+    def raise_epoch(self) -> Self:
+        return msgspec.structs.replace(self, epoch=self.epoch + _EPOCH_STEP)
 
 
 class Change(msgspec.Struct, frozen=True):
@@ -70,15 +86,34 @@ class VoterState(msgspec.Struct, frozen=True):
     # By node, the ledger times of its recent removals, which delay its next promotion.
     removal_times: dict[str, list[float]] = {}
 
+    def restore_former_voter(self, pair_names: Collection[str]) -> Roster:
+        """Return the next roster, in which `former_voter` votes with the nodes `pair_names`."""
+        added = {self.former_voter.name: self.former_voter} if self.former_voter else {}
+        return self.roster.replace_nodes(
+            (self.roster.nodes | added).values(), [*pair_names, *added]
+        )
+
+    def build_cold_start_roster(self, pair_names: Collection[str], name: str) -> Roster | None:
+        """Return the roster under which a cold start may make `name` the third voter, if any.
+
+        Only `former_voter` is added, so that no two provisional rosters have the same epoch.
+        """
+        if name in self.roster.voter_names:
+            return self.roster
+        if self.former_voter is None or self.former_voter.name != name:
+            return None
+        roster = self.restore_former_voter(pair_names)
+        return msgspec.structs.replace(roster, epoch=self.roster.epoch + 1, is_provisional=True)
+
 
 def create_roster(members: Iterable[Member]) -> Roster:
     """Return the first roster of an etcd cluster.
 
-    Its epoch is the time, so that it is newer than the rosters on the disks of an installation
+    Its epoch follows the time, so that it is newer than the rosters on the disks of an installation
     that this one has replaced in a recovery.
     """
     nodes = list(members)
-    roster = Roster((), (), int(time.time()), secrets.token_hex(16))
+    roster = Roster((), (), _EPOCH_STEP * int(time.time()), secrets.token_hex(16))
     return roster.replace_nodes(nodes, [node.name for node in nodes if node.is_voter])
 
 
@@ -101,6 +136,21 @@ def read_roster_file(path: Path) -> Roster | None:
 
 
 def write_roster_file(path: Path, roster: Roster) -> None:
+    """Replace the file durably, also on a full disk: each call allocates the next call's file."""
     create_directory(path.parent)
     path.parent.chmod(0o700)
-    replace_file(path, add_checksum(msgspec.msgpack.encode(roster)))
+    data, reserve_path = add_checksum(msgspec.msgpack.encode(roster)), path.with_suffix(".next")
+    _overwrite_file(reserve_path, data)
+    reserve_path.replace(path)
+    sync_path(path.parent)
+    with contextlib.suppress(OSError):
+        _overwrite_file(reserve_path, bytes(len(data) + _RESERVE_MARGIN_BYTES))
+
+
+def _overwrite_file(path: Path, data: bytes) -> None:
+    """Write into the blocks that the file already has."""
+    path.touch()
+    with path.open("r+b") as file:
+        file.write(data)
+        file.truncate()
+        os.fsync(file.fileno())

@@ -14,7 +14,7 @@ import msgspec
 import structlog
 
 from fedpace.errors import UnavailableError
-from fedpace.ledger.records import Member
+from fedpace.ledger.records import VOTER_COUNT, Member
 from fedpace.log.etcd.directory import MemberDirectory
 from fedpace.log.etcd.gate_messages import ROSTER_CALL, RosterMessage, SupervisorStatus
 from fedpace.log.etcd.roster import FIXED_EPOCH, Roster, read_roster_file, write_roster_file
@@ -47,6 +47,7 @@ class RosterTracker:
         # From `node.toml` or the ledger, which have a moved node's address before the roster does.
         self._other_addresses = {voter.name: voter for voter in configured_voters}
         self._moved_voters: dict[str, Member] = {}
+        self._write_lock = asyncio.Lock()
 
     @property
     def stored_epoch(self) -> int:
@@ -70,14 +71,27 @@ class RosterTracker:
         """`roster` must have been read after a barrier, and after the one stored before it."""
         if roster.epoch > self.newest.epoch or roster.cluster_token != self.newest.cluster_token:
             self._set_newest(roster)
-        if roster != self.stored:
-            try:
+        try:
+            await self._write_roster(roster)
+        except OSError as error:  # `stored` stays behind, which prevents a promotion.
+            _logger.warning("cannot store the roster", cause=str(error))
+
+    async def store_cold_start_roster(self, roster: Roster) -> None:
+        """`roster` must follow from the newest log of a cold start. A failure changes nothing."""
+        try:
+            await self._write_roster(roster)
+        except OSError as error:
+            raise UnavailableError(
+                f"node={self._own_member.name} cannot store the roster: {error}"
+            ) from error
+        self.adopt_roster(roster)
+
+    async def _write_roster(self, roster: Roster) -> None:
+        async with self._write_lock:
+            if roster != self.stored and not (self.stored and self.stored.overrides(roster)):
                 await run_to_completion(
                     partial(write_roster_file, self._directory.roster_path, roster)
                 )
-            except OSError as error:  # `stored_epoch` stays behind, which prevents a promotion.
-                _logger.warning("cannot store the roster", cause=str(error))
-            else:
                 self.stored = roster
 
     async def search_roster(self) -> None:
@@ -109,11 +123,23 @@ class RosterTracker:
             async with asyncio.timeout(_OPTIONAL_TIMEOUT_SECONDS):
                 await self._ask_nodes(self.newest.spares)
 
-    async def confirm_roster(self, statuses: Mapping[str, SupervisorStatus]) -> None:
+    async def can_join_cold_start(self, node: Member) -> bool:
+        """Return whether a roster with `node` would need no node that does not answer."""
+        spares = [spare for spare in self.newest.spares if spare.name != node.name]
+        replies = await self._ask_nodes([node, *spares])
+        reply = replies.get(node.name)
+        return reply is not None and (reply.roster is not None or len(replies) > len(spares))
+
+    async def confirm_roster(
+        self, statuses: Mapping[str, SupervisorStatus], *, has_old_disk: bool = False
+    ) -> None:
         """Raise unless a cold start may use the newest roster, whose nodes reported `statuses`.
 
         No node outside a roster votes until two nodes of it have stored a later one. Only one of
         those disks can be old. If one is empty, the later roster may be on any node.
+
+        With `has_old_disk`, the logs prove that one disk is old, and a second could be too. Half of
+        the spare nodes must then answer. A pair lasts only while no spare does, so it needs none.
         """
         roster = self.newest
         epochs = [status.roster_epoch for status in statuses.values()]
@@ -121,17 +147,27 @@ class RosterTracker:
             await self.search_roster()
             raise UnavailableError(f"a node has a later roster than epoch={roster.epoch}")
         if FIXED_EPOCH in epochs:
-            lost_names = {name for status in statuses.values() for name in status.lost_names}
-            replies = await self._ask_nodes(roster.spares)
-            if self.newest != roster:
-                raise UnavailableError(f"a node has a later roster than epoch={roster.epoch}")
-            absent_names = {spare.name for spare in roster.spares} - replies.keys() - lost_names
-            if absent_names:
-                raise UnavailableError(
-                    "a voter has an empty disk, so a cold start also needs "
-                    f"{' and '.join(sorted(absent_names))}. If they are lost for good, list them "
-                    f"in the file {self._directory.lost_nodes_path} of a voter"
-                )
+            await self._require_spares(statuses, len(roster.spares), "an empty disk")
+        elif has_old_disk and len(roster.voters) == VOTER_COUNT and not roster.is_provisional:
+            await self._require_spares(statuses, len(roster.spares) // 2, "an old disk")
+
+    async def _require_spares(
+        self, statuses: Mapping[str, SupervisorStatus], required_count: int, fault: str
+    ) -> None:
+        """Raise unless `required_count` spare nodes know no later roster, or are declared lost."""
+        roster = self.newest
+        lost_names = {name for status in statuses.values() for name in status.lost_names}
+        replies = await self._ask_nodes(roster.spares)
+        if self.newest != roster:
+            raise UnavailableError(f"a node has a later roster than epoch={roster.epoch}")
+        absent_names = {spare.name for spare in roster.spares} - replies.keys() - lost_names
+        if (missing_count := required_count - len(roster.spares) + len(absent_names)) > 0:
+            count = f"{missing_count} of " if missing_count < len(absent_names) else ""
+            raise UnavailableError(
+                f"a voter has {fault}, so a cold start also needs "
+                f"{count}{' and '.join(sorted(absent_names))}. If they are lost for good, list "
+                f"them in the file {self._directory.lost_nodes_path} of a voter"
+            )
 
     async def answer_call(self, body: bytes) -> bytes:
         """Exchange rosters with a node of the same installation."""

@@ -39,6 +39,7 @@ from fedpace.log.etcd.gate_messages import (
     REACHABLE_CALL,
     READ_LOG_CALL,
     ROSTER_CALL,
+    SET_ROSTER_CALL,
     START_CALL,
     STATUS_CALL,
     STOP_CALL,
@@ -48,6 +49,7 @@ from fedpace.log.etcd.gate_messages import (
     ExtendLogCommand,
     Phase,
     ReadLogCommand,
+    SetRosterCommand,
     StartCommand,
     StopReport,
     SupervisorStatus,
@@ -135,6 +137,7 @@ class EtcdSupervisor:
             EXTEND_LOG_CALL: self._handle_extend_log,
             ROSTER_CALL: self.rosters.answer_call,
             STORE_ROSTER_CALL: self._handle_store_roster,
+            SET_ROSTER_CALL: self._handle_set_roster,
             INVITE_CALL: self._handle_invite,
         }
         self._bind_host = bind_host
@@ -448,7 +451,15 @@ class EtcdSupervisor:
 
     async def _handle_store_roster(self, _: bytes) -> bytes:
         await self.changes.read_membership(self._member.voter)
+        if self.rosters.stored and self.rosters.stored.is_provisional:
+            raise UnavailableError(f"node={self._node_name} still stores a provisional roster")
         return msgspec.msgpack.encode(self.rosters.stored_epoch)
+
+    async def _handle_set_roster(self, body: bytes) -> bytes:
+        command = msgspec.msgpack.decode(body, type=SetRosterCommand)
+        async with self._lock_stopped_member(command):
+            await self.rosters.store_cold_start_roster(command.roster)
+        return msgspec.msgpack.encode(self.get_status())
 
     async def _handle_invite(self, body: bytes) -> bytes:
         self._read_request.set()  # It searches for the voters if the read below fails.
@@ -531,4 +542,5 @@ class EtcdSupervisor:
             self._member.is_verified,
             directory.unchecked_path.exists(),
             self._member.read_certificate(),
+            self._member.verified_state if self._member.is_verified else None,
         )

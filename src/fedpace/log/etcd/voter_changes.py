@@ -86,7 +86,7 @@ class VoterChanges:
 
         async with self._read_lock:
             current = await (read_member(source) if source else self._run_request(read_member))
-            if current.state is not None and _find_unlisted_voter(current) is None:
+            if current.state is not None and not _has_unlisted_voter(current):
                 await self._rosters.store_roster(current.state.roster)
             self.state = current.state
         return current
@@ -97,7 +97,9 @@ class VoterChanges:
             current = await self.read_membership(source)
             if (state := current.state) is None:
                 return current
-            if state.change is not None:
+            if (roster := self._follow_cold_start(current)) is not None:
+                await self._write_state(state, roster=roster, is_roster_stored=False)
+            elif state.change is not None:
                 member_id = state.change.member_id
                 member = next((item for item in current.members if item.id == member_id), None)
                 if member is not None and state.change.kind == "removal":
@@ -107,13 +109,16 @@ class VoterChanges:
                 is_promoted = member is not None and state.change.kind == "promotion"
                 is_stored = state.is_roster_stored or is_promoted
                 await self._write_state(state, change=None, is_roster_stored=is_stored)
-            elif (voter := _find_unlisted_voter(current)) is not None:
-                nodes = (state.roster.nodes | {voter.name: voter}).values()
-                names = [*state.roster.voter_names, voter.name]
-                roster = state.roster.replace_nodes(nodes, names)
-                await self._write_state(state, roster=roster, is_roster_stored=False)
             else:
                 return current
+
+    def _follow_cold_start(self, current: Membership) -> Roster | None:
+        """Return the roster that must succeed a provisional one, whether or not that was used."""
+        state = _require_state(current)
+        if _has_unlisted_voter(current):
+            pair = filter(current.is_voting, state.roster.voters)
+            return state.restore_former_voter([voter.name for voter in pair])
+        return state.roster.raise_epoch() if self._rosters.newest.overrides(state.roster) else None
 
     async def isolate_pair(self, current: Membership, pair: Sequence[Member]) -> Membership:
         """Remove every member but those of `pair`, and return once both have every commit.
@@ -201,7 +206,8 @@ class VoterChanges:
         if any(member.id == member_id for member in current.voting_members):
             return
         if (state := current.state) is not None:
-            if state.change != Change("promotion", member_id):
+            is_listed = self._client.node_name in state.roster.voter_names
+            if state.change != Change("promotion", member_id) or not is_listed:
                 raise UnavailableError(f"the promotion of member_id={member_id:x} is not recorded")
             if self._rosters.stored != state.roster:
                 raise UnavailableError(f"this node has not stored epoch={state.roster.epoch}")
@@ -279,13 +285,16 @@ def _require_state(current: Membership) -> VoterState:
     return current.state
 
 
-def _find_unlisted_voter(current: Membership) -> Member | None:
-    """Return the former voter, if it votes in etcd although the roster lacks it.
+def _has_unlisted_voter(current: Membership) -> bool:
+    """Return whether a cold start has given the former voter a vote that etcd's roster lacks.
 
-    A cold start gives it its vote back if one of the other two is unusable (`log_transfer.py`).
-    The three nodes then had not stored the smaller roster, and none may do so afterwards.
+    No node may store that roster (STORE_ONLY_INCLUSIVE).
     """
     state = current.state
-    if state is None or state.former_voter is None or len(state.roster.voters) == VOTER_COUNT:
-        return None
-    return state.former_voter if current.is_voting(state.former_voter) else None
+    if state is None or state.former_voter is None:
+        return False
+    return any(
+        member.belongs_to(state.former_voter)
+        and not any(map(member.belongs_to, state.roster.voters))
+        for member in current.voting_members
+    )
