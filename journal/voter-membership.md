@@ -251,6 +251,7 @@ allows one, unless `--provisional-count` says more.
 |---|---|---|
 | The host refuses connections | 5 s | A restarted member rejoins empty anyway, so the removal costs nothing |
 | Neither voter gets an answer | 10 s, and 5.5 s for [the streams](#a-removal-stalled-the-ledger) | A voter that was only cut off can no longer stand in when a second one fails. The plan's 5 s would pay that for every short partition |
+| The same, while no spare could take the vote | 5 minutes | See [below](#a-silent-voter-without-a-successor) |
 | A voter shuts down beside an absent one | 2 s | It could not restart otherwise. A shutdown of all nodes at once removes nobody |
 | It answers, but does not vote | 45 s, for a successor only | It does not block a cold start |
 
@@ -266,6 +267,24 @@ A removal after a refused connection does not count. A link that fails every fiv
 times a day where no spare exists, and twice where its domain has no other node. A vacant vote waits at most ten
 minutes. A working voter is replaced only to reach one more domain, and its own removals then count too, so a
 successor that can never join is tried ever more rarely.
+
+### A silent voter without a successor
+
+In `unusable_voters.catch_up`, one of three nodes is paused for a minute, and the leader dies as it resumes. Release
+0.3.0 published again from the other two. With a removal after 15 s, nothing did until the leader returned.
+
+No protocol has both properties at once. Once A's disk says that A and B may restart without C, B and C must not
+commit without A: an old disk of B would then start with A, and lose those commits. So the timeout only chooses which
+second failure is tolerated. Most pauses and partitions are short, and a dead machine stays away for hours, so
+the vote is kept for five minutes. A crash of another voter in that time waits for the silent one, as in 0.3.0. A clean
+shutdown still removes it first.
+
+### Readiness
+
+`/ready` followed the ledger's list, so a spare failed it for 3 to 5 s of its promotion, and a voter whose vote moved
+to another site for about 14 s. Following the roster instead would call a restarted voter ready before it has rejoined,
+and a rolling restart would then stop the next one. So only a planned move is exempt, for at most 60 s: the invitation
+tells the spare, and a call before the removal tells the voter.
 
 ### A removal stalled the ledger
 
@@ -306,8 +325,6 @@ The restart took 30 to 36 s at first: each start asked the removed voter for its
 - [Two old disks](#two-old-disks) from one instant can form a second cluster behind a partition.
 - A node that dies between entering the roster and its removal blocks a restart of the other two for those
   seconds, as any voter does.
-- `/ready` follows the ledger's list, so a spare fails it for 3 to 5 s of its promotion, and a voter whose vote
-  moves to another site for about 14 s, although both serve.
 - Changes are writes, so none is possible during a `NOSPACE` alarm.
 
 ## Related findings

@@ -2,6 +2,7 @@
 
 import contextlib
 import shutil
+from concurrent.futures import ThreadPoolExecutor
 
 import pytest
 
@@ -100,6 +101,23 @@ def is_repaired(cluster):
     return down_names - {"node7", "node8"} <= set(status.redundancy.absent_nodes) and not any(
         node.storage.is_repairing for node in status.nodes.values() if node
     )
+
+
+def test_vote_moves_while_both_nodes_stay_ready_and_is_listed_as_an_event(start_cluster):
+    cluster = start_cluster(node_count=4, settings=FAST_SETTINGS)
+    connection, bodies = cluster.connection, set()
+    with ThreadPoolExecutor() as executor:
+        removal = executor.submit(
+            run_fedpace, "node", "remove", cluster.directory, "node3", "--yes"
+        )
+        while not (removal.done() or get_status(connection).nodes["node4"].is_voting):
+            for name in ("node3", "node4"):
+                with contextlib.suppress(OSError):  # node3 exits once it has left the cluster.
+                    bodies.add(send_request(connection, "/ready", token="", node_name=name).body)
+        removal.result()
+    assert bodies
+    assert [body for body in bodies if b"etcd member" in body] == []
+    assert "The voters are node1, node2, node4" in run_fedpace("events", cluster.directory).stdout
 
 
 def test_removed_voter_hands_its_vote_to_a_spare_node(start_cluster):

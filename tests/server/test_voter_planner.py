@@ -29,13 +29,20 @@ def create_planner(
 
 
 @pytest.mark.parametrize(
-    ("is_stopped", "is_shutting_down", "timeout_seconds"),
-    [(True, False, 5), (False, False, 10), (False, True, 2)],
+    ("layout", "is_stopped", "is_shutting_down", "timeout_seconds"),
+    [
+        ("ABC", True, False, 5),
+        ("ABCb", False, False, 10),
+        ("ABC", False, False, 300),
+        ("ABC", False, True, 2),
+    ],
 )
-def test_absent_voter_is_removed_at_its_timeout(is_stopped, is_shutting_down, timeout_seconds):
+def test_absent_voter_is_removed_at_its_timeout(
+    layout, is_stopped, is_shutting_down, timeout_seconds
+):
     def plan_removal(seconds):
         node = Observation(0, seconds, seconds, is_stopped)
-        return create_planner("ABC", n1=node).plan_removal(is_shutting_down=is_shutting_down)
+        return create_planner(layout, n1=node).plan_removal(is_shutting_down=is_shutting_down)
 
     assert plan_removal(timeout_seconds - 0.1) is None
     removal = plan_removal(timeout_seconds)
@@ -101,11 +108,12 @@ def test_vote_moves_to_a_domain_without_one_once_its_node_is_stable():
 
 @pytest.mark.parametrize(("layout", "max_count"), [("ABC", 4), ("ABCa", 2)])
 def test_flapping_node_regains_its_vote_only_a_few_times_a_day(layout, max_count):
-    """n2 answers for 5 minutes and is then cut off for 20 s. Alone, it takes a vacant vote."""
+    """n2 answers for 5 minutes and is then removed. Alone, it takes a vacant vote."""
+    absent = Observation(absent_seconds=300, not_voting_seconds=300)
     removal_times, promotion_count, has_vote = {}, 0, True
     for now_seconds in range(320, DAY_SECONDS, 320):
         if has_vote:
-            planner = create_planner(layout, removal_times=removal_times, n2=ABSENT)
+            planner = create_planner(layout, removal_times=removal_times, n2=absent)
             planner = dataclasses.replace(planner, now_seconds=now_seconds - 300)
             removal_times = planner.build_removal_times(planner.plan_removal())
         options = {"removal_times": removal_times, "n2": Observation(answering_seconds=300)}

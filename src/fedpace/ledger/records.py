@@ -451,7 +451,7 @@ class MemberRecord(TimedRecord, frozen=True, tag="member"):
     member: Member | None
 
 
-class VoterRecord(_Record, frozen=True, tag="voter"):
+class VoterRecord(TimedRecord, frozen=True, tag="voter"):
     """Names the three voters before the newest of them votes. From format 4 on.
 
     It repeats the roster of `fedpace.log.etcd.roster`, and is ignored after a later one.

@@ -42,6 +42,8 @@ def describe_record(
         case records.MemberRecord(name=name, member=member):
             change = f"is a member at {member.host}" if member else "was removed"
             return EventKind.MEMBER, f"{name} {change}"
+        case records.VoterRecord(voters=voters):
+            return EventKind.MEMBER, f"The voters are {', '.join(item.name for item in voters)}"
         case records.AbsenceRecord(node, reason=reason):
             return EventKind.START, f"{node} is {reason or 'back'}"
         case records.DomainLossRecord(domain=domain, is_lost=is_lost):

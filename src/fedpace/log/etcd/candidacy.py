@@ -23,6 +23,8 @@ _logger = structlog.get_logger()
 _INVITATION_SECONDS = 10.0
 # A member that another node has removed leaves that node this long to change the roster too.
 _REMOVAL_SECONDS = 15.0
+# A vote that has not moved after this long is missing, and no longer only in transit.
+_TRANSFER_SECONDS = 60.0
 
 
 class Candidacy:
@@ -40,13 +42,25 @@ class Candidacy:
         # Why the member is stopped: its last event, or the voters that it then found absent.
         self.reason = "the node is starting"
         self.cold_start_failure = ""  # As the coordinator reports it.
-        self._invitation_end_time = self._removal_end_time = 0.0
+        self._invitation_end_time = self._removal_end_time = self._transfer_end_time = 0.0
         # A voter that was removed while its node was down returns without an invitation, once.
         self._may_return = True
 
     def accept_invitation(self) -> None:
         self._invitation_end_time = time.monotonic() + _INVITATION_SECONDS
         self.invitation.set()
+        if not self._is_former_voter():
+            self.begin_transfer()
+
+    def begin_transfer(self) -> None:
+        """Call it when this node takes another node's vote, or gives its own to another."""
+        self._transfer_end_time = time.monotonic() + _TRANSFER_SECONDS
+
+    def end_transfer(self) -> None:
+        self._transfer_end_time = 0.0
+
+    def is_transferring(self) -> bool:
+        return time.monotonic() < self._transfer_end_time
 
     def record_start(self) -> None:
         self._may_return, self._invitation_end_time, self._removal_end_time = False, 0.0, 0.0
@@ -59,9 +73,8 @@ class Candidacy:
         name, voters, state = self._own_member.name, self._client.voters, self._changes.state
         if name in voters or state is None or len(voters) == VOTER_COUNT:
             return name in voters
-        is_former_voter = state.former_voter is not None and state.former_voter.name == name
         is_invited = time.monotonic() < self._invitation_end_time
-        return is_invited or (is_former_voter and self._may_return)
+        return is_invited or (self._is_former_voter() and self._may_return)
 
     async def read_quorum_of_others(self) -> Membership | None:
         """Return the membership if this node may vote, and two others commit without it."""
@@ -93,6 +106,10 @@ class Candidacy:
         if absent_names or any(status.roster_epoch > epoch for status in statuses.values()):
             await self._rosters.search_roster()
         return None
+
+    def _is_former_voter(self) -> bool:
+        former_voter = self._changes.state.former_voter if self._changes.state else None
+        return former_voter is not None and former_voter.name == self._own_member.name
 
     def _is_being_removed(self, current: Membership) -> bool:
         return (

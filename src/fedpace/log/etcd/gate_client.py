@@ -19,6 +19,7 @@ from fedpace.log.etcd.gate_messages import (
     MEMBERS_CALL,
     REACHABLE_CALL,
     READ_LOG_CALL,
+    RELEASE_CALL,
     SET_ROSTER_CALL,
     START_CALL,
     STATUS_CALL,
@@ -114,6 +115,10 @@ class GateClient:
         body = msgspec.msgpack.encode(is_dry_run)
         timeout_seconds = _BARRIER_TIMEOUT_SECONDS
         await self._peer_client.call(node, INVITE_CALL, body, timeout_seconds=timeout_seconds)
+
+    async def release_voter(self, name: str) -> None:
+        """Tell a working voter that it is about to be removed in favor of a successor."""
+        await self._call_voter(name, RELEASE_CALL, None, SupervisorStatus, _BARRIER_TIMEOUT_SECONDS)
 
     async def is_joining(self, node: Member) -> bool:
         """Return whether a node, which need not be a voter yet, answers that it is joining."""

@@ -29,6 +29,7 @@ ROSTER_CALL = "gate.roster"
 STORE_ROSTER_CALL = "gate.store_roster"
 SET_ROSTER_CALL = "gate.set_roster"
 INVITE_CALL = "gate.invite"
+RELEASE_CALL = "gate.release"
 
 
 class SupervisorStatus(msgspec.Struct):

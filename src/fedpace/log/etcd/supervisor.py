@@ -38,6 +38,7 @@ from fedpace.log.etcd.gate_messages import (
     MEMBERS_CALL,
     REACHABLE_CALL,
     READ_LOG_CALL,
+    RELEASE_CALL,
     ROSTER_CALL,
     SET_ROSTER_CALL,
     START_CALL,
@@ -116,7 +117,7 @@ class EtcdSupervisor:
         peer_server: PeerServer,
         peer_client: PeerClient,
         on_voters_change: Callable[[list[Member]], None] = lambda _: None,
-        announce_roster: Callable[[Roster], Awaitable[object]] = _do_nothing,
+        announce_roster: Callable[[Roster, float], Awaitable[object]] = _do_nothing,
     ) -> None:
         """`voters` are those of `node.toml`. They count only until the node knows a roster."""
         own_member, member_directory = own_member.add_etcd_ports(), MemberDirectory(directory)
@@ -139,6 +140,7 @@ class EtcdSupervisor:
             STORE_ROSTER_CALL: self._handle_store_roster,
             SET_ROSTER_CALL: self._handle_set_roster,
             INVITE_CALL: self._handle_invite,
+            RELEASE_CALL: self._handle_release,
         }
         self._bind_host = bind_host
         self._gateway = Gateway(tls)
@@ -207,6 +209,10 @@ class EtcdSupervisor:
             roster_epoch=self.rosters.stored_epoch,
             lost_names=[] if process else self._member.directory.read_lost_names(),
         )
+
+    def is_vote_in_transfer(self) -> bool:
+        """Return whether this node takes or gives up a vote by plan, and not after a failure."""
+        return self._candidacy.is_transferring()
 
     async def check_member_commits(self) -> bool:
         """Return whether this node's member applies a new Raft entry now."""
@@ -372,6 +378,7 @@ class EtcdSupervisor:
         store_roster = partial(self._member.retry_until_exit, read_roster)
         await self._run_with_timeout(store_roster, "etcd's roster was not readable in time")
         self._candidacy.record_start()
+        self._candidacy.end_transfer()
         self._read_request.set()
         while True:
             self._phase, self._failure_count = "running", 0
@@ -470,6 +477,10 @@ class EtcdSupervisor:
         if not msgspec.msgpack.decode(body, type=bool):
             self._candidacy.accept_invitation()
         return b""
+
+    async def _handle_release(self, _: bytes) -> bytes:
+        self._candidacy.begin_transfer()
+        return msgspec.msgpack.encode(self.get_status())
 
     async def _handle_stop(self, _: bytes) -> bytes:
         async with self._lock:

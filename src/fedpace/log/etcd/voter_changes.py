@@ -53,11 +53,13 @@ class VoterChanges:
         gateway: Gateway,
         client: GateClient,
         rosters: RosterTracker,
-        announce_roster: Callable[[Roster], Awaitable[object]],
+        announce_roster: Callable[[Roster, float], Awaitable[object]],
     ) -> None:
         """`announce_roster` tells the ledger's readers of a roster before its new voter votes."""
         self._gateway, self._client, self._rosters = gateway, client, rosters
         self._announce_roster = announce_roster
+        # Until the node has a replica, an announcement takes the time of the record before it.
+        self.get_ledger_time: Callable[[], float] = lambda: 0.0
         self.failover = Failover(gateway, rosters.list_voters(), client.node_name)
         self.state: VoterState | None = None  # As last read.
         self._read_lock = asyncio.Lock()
@@ -213,7 +215,7 @@ class VoterChanges:
                 raise UnavailableError(f"this node has not stored epoch={state.roster.epoch}")
             if not state.is_roster_stored:  # STORE_BEFORE_PROMOTION
                 await self._require_stored_roster(state.roster, pair)
-                await self._announce_roster(state.roster)
+                await self._announce_roster(state.roster, self.get_ledger_time())
         await membership.promote_member(self._gateway, pair[0], member_id)
 
     async def start_recording(self, members: Iterable[Member]) -> None:

@@ -63,7 +63,8 @@ class StatusApi:
             for name, seconds in certificates.get_remaining_seconds().items():
                 if seconds <= 0:
                     raise UnavailableError(f"the {name} certificate has expired")
-        supervisor = supervisor if self._replica.is_voter() else None
+        if supervisor and (supervisor.is_vote_in_transfer() or not self._replica.is_voter()):
+            supervisor = None
         if supervisor is not None and not supervisor.get_status().is_running:
             # The node can already serve through the other voters, but they must not stop yet.
             raise UnavailableError("this voter's etcd member has not rejoined yet")

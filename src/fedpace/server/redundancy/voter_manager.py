@@ -44,6 +44,7 @@ class VoterManager:
         self._invited_node: Member | None = None
         self._working_names: list[str] = []
         self._last_failure = ""
+        supervisor.changes.get_ledger_time = replica.clock.get_time
         supervisor.before_stop = self._remove_absent_voter
 
     async def run(self) -> None:
@@ -165,6 +166,7 @@ class VoterManager:
 
     async def _remove_voter_without_stall(self, planner: VoterPlanner, removal: Removal) -> None:
         if removal.name in self._working_names:
+            await self._client.release_voter(removal.name)
             await self._changes.move_leadership_from(removal.name)
         elif not self._monitor.is_stopped(removal.name):
             await self._check_remaining_voters(removal)

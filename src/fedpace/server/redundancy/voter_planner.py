@@ -18,6 +18,9 @@ _STOPPED_TIMEOUT_SECONDS = 5.0
 # A node that is only cut off loses its data with its vote, and cannot stand in for a second voter.
 # Its removal then takes another 5 s, during which it can still return.
 _UNREACHABLE_TIMEOUT_SECONDS = 10.0
+# Without a successor, its removal only lets the other two restart after a crash. If it returns in
+# this time instead, as after most pauses and partitions, it can stand in for either at once.
+_NO_SUCCESSOR_TIMEOUT_SECONDS = 300.0
 # A voter that shuts down removes an absent one first, or it could not restart without that one.
 _SHUTDOWN_TIMEOUT_SECONDS = 2.0
 # For a node that answers, but whose member does not vote. It is longer than a rejoin.
@@ -63,11 +66,7 @@ class VoterPlanner:
             return None
         for name in names:
             node = self._get_observation(name)
-            timeout_seconds = min(
-                _STOPPED_TIMEOUT_SECONDS if node.is_stopped else _UNREACHABLE_TIMEOUT_SECONDS,
-                _SHUTDOWN_TIMEOUT_SECONDS if is_shutting_down else self.rebuild_after_seconds,
-            )
-            if node.absent_seconds >= timeout_seconds:
+            if node.absent_seconds >= self._get_removal_timeout(name, is_shutting_down):
                 return Removal(name, "it is absent", delays_return=not node.is_stopped)
         if is_shutting_down:
             return None
@@ -91,6 +90,16 @@ class VoterPlanner:
         if removal.delays_return and removal.name in times:
             times[removal.name].append(self.now_seconds)
         return {name: items for name, items in times.items() if items}
+
+    def _get_removal_timeout(self, name: str, is_shutting_down: bool) -> float:
+        if is_shutting_down:
+            return _SHUTDOWN_TIMEOUT_SECONDS
+        if self._get_observation(name).is_stopped:
+            return min(_STOPPED_TIMEOUT_SECONDS, self.rebuild_after_seconds)
+        pair = [other for other in self.state.roster.voter_names if other != name]
+        if self._rank_candidates(pair, _MAX_VACANCY_DELAY_SECONDS):
+            return min(_UNREACHABLE_TIMEOUT_SECONDS, self.rebuild_after_seconds)
+        return _NO_SUCCESSOR_TIMEOUT_SECONDS
 
     def _plan_replacement(self, name: str, pair: list[str]) -> Removal | None:
         if name in self.leaving_names or name not in self.members:

@@ -35,9 +35,9 @@ def create_supervisor(
         log.set_voters(voters)
         peer_client.identity.set_members(voters)
 
-    async def announce_roster(roster: Roster) -> None:
+    async def announce_roster(roster: Roster, time_seconds: float) -> None:
         """It appends without the replica, so that a rejoin does not wait for a snapshot."""
-        record = VoterRecord(roster.epoch, list(roster.voters))
+        record = VoterRecord(roster.epoch, list(roster.voters), event_time_seconds=time_seconds)
         await log.append_record(encode_record(record, FORMAT_VERSION))
 
     return EtcdSupervisor(
