@@ -13,9 +13,15 @@ import math
 from msgspec.structs import replace
 
 from tests.faults.checks import CHECKS
+from tests.faults.example_administration import (
+    create_administered_history,
+    create_detection_history,
+)
 from tests.faults.history import (
+    CHANNEL_GUARANTEE,
     LIBRARY_NODE_INDEX,
     METERED_PREFIX,
+    PIN_GUARANTEE,
     CopySearch,
     Event,
     History,
@@ -40,18 +46,22 @@ from tests.faults.injection.evaluation_hook import compute_loss
 from tests.faults.recording.validation import MINORITY_COHORT, get_cohort, get_quality
 from tests.faults.scenario import (
     ARCHIVE_OUTAGE_GUARANTEE,
-    CHANNEL_GUARANTEE,
+    AUDIT_GUARANTEE,
     DATA_CAP_GUARANTEE,
     DOMAIN_GUARANTEE,
     ERASURE_GUARANTEE,
     EVALUATION_GUARANTEE,
     GATE_GUARANTEE,
     IMPORT_GUARANTEE,
+    JOB_GUARANTEE,
     LIBRARY_GUARANTEE,
-    PIN_GUARANTEE,
+    METRIC_GUARANTEE,
+    MINIMUM_DEVICE_GUARANTEE,
     PRUNING_GUARANTEE,
     REBUILD_GUARANTEE,
+    SIGNATURE_GUARANTEE,
     SLOW_NODE_GUARANTEE,
+    THRESHOLD_GUARANTEE,
     VOTER_GUARANTEE,
 )
 
@@ -343,45 +353,16 @@ def create_pinned_history() -> History:
     return history
 
 
-def create_released_history() -> History:
-    """Version 1 becomes stable. A labelled device gets version 2, which version 3 aborts."""
-    history, policy = create_history(), LedgerPolicy("fedbuff")
-    digests = ["model0", "model1", "model2", "model2", "model2"]
-    history.versions = [LedgerVersion(index, item, 9, policy) for index, item in enumerate(digests)]
-    history.versions[3] = LedgerVersion(3, "model2", 9, policy, 0, 0, "model1", 1, is_abort=True)
-    history.records = [
-        LedgerRecord("channel", version=1, action="promote"),
-        LedgerRecord("channel", version=2, action="promote", stage="group=a"),
-        LedgerRecord("channel", version=2, action="abort"),
-    ]
-    offers = [
-        ("d0-1", 1, 1),
-        ("d0-0", 2, 2),
-        ("d0-1", 2, 1),
-        ("d0-0", 2, 2),
-        ("d0-0", 4, 3),
-        ("d0-2", 4, 3),
-    ]
-    history.requests = [
-        Request(
-            "check_in",
-            0,
-            time,
-            time + 0.1,
-            name,
-            0,
-            200,
-            Response(version=version, inference_version=offer),
-        )
-        for time, (name, version, offer) in enumerate(offers)
-    ]
-    return history
-
-
 HISTORY_VARIANTS = {
     SLOW_NODE_GUARANTEE: create_slow_node_history,
     VOTER_GUARANTEE: create_voter_loss_history,
-    CHANNEL_GUARANTEE: create_released_history,
+    **dict.fromkeys(
+        (CHANNEL_GUARANTEE, JOB_GUARANTEE, MINIMUM_DEVICE_GUARANTEE, AUDIT_GUARANTEE),
+        create_administered_history,
+    ),
+    **dict.fromkeys(
+        (SIGNATURE_GUARANTEE, THRESHOLD_GUARANTEE, METRIC_GUARANTEE), create_detection_history
+    ),
     PIN_GUARANTEE: create_pinned_history,
     DOMAIN_GUARANTEE: create_domain_loss_history,
     REBUILD_GUARANTEE: create_domain_loss_history,

@@ -1,5 +1,6 @@
 """The recorded history of one run, and its files. Times are the recorder's monotonic seconds."""
 
+import random
 from pathlib import Path
 from typing import Literal, TypeVar
 
@@ -31,9 +32,22 @@ METERED_PREFIX = "metered-"
 # The node index of a call of the shipped Python client, which chooses its nodes itself.
 LIBRARY_NODE_INDEX = -1
 MAX_FAILURE_FRACTION = 0.01
-# With channels, only this share and these devices are ever in the canary.
-CANARY_PERCENT, LABELLED_DEVICE_IDS = 20, [f"d0-{index}" for index in range(0, 2000, 2)]
+# In a run with one of these, it has the rule for what is served, in place of guarantees 10 and 28.
+PIN_GUARANTEE, CHANNEL_GUARANTEE = 35, 38
+RELEASE_STAGES, EXCLUDED_LABEL = ("20%", "group=a"), "firmware=old"
 REVOCABLE_DEVICE_IDS = [f"revocable-{index}" for index in range(64)]
+
+
+def draw_labels(seed: int) -> dict[str, dict[str, str]]:
+    """Return the labels of every other device of the first recorder. An empty one is removed."""
+    generator = random.Random(seed)
+    return {
+        f"d0-{index}": {
+            "group": generator.choice(["a", "b", ""]),
+            "firmware": generator.choice(["old", "new", "new", "new", ""]),
+        }
+        for index in range(0, 2000, 2)
+    }
 
 
 class Update(msgspec.Struct, frozen=True, repr_omit_defaults=True, array_like=True, gc=False):
@@ -57,6 +71,7 @@ class Report(msgspec.Struct, frozen=True, array_like=True, gc=False):
     served_loss: float
     candidate_loss: float | None
     sample_count: int
+    index: int = 0  # Among its trial's reports, if it has metrics; see `recording.metrics`.
 
 
 class Response(msgspec.Struct, omit_defaults=True, repr_omit_defaults=True, gc=False):
@@ -83,6 +98,12 @@ class Response(msgspec.Struct, omit_defaults=True, repr_omit_defaults=True, gc=F
     candidate_version: int | None = None
     candidate_digest: str | None = None
     candidate_compact_digest: str | None = None
+    inference_compact_encoding: str | None = None
+    inference_threshold: float | None = None
+    signature_r: str | None = None
+    signature_s: str | None = None
+    configuration: dict[str, float] | None = None
+    retry_after_seconds: float | None = None
     # The length of a check-in's body.
     byte_count: int = 0
     is_finite: bool = True
@@ -144,6 +165,26 @@ class Event(msgspec.Struct, omit_defaults=True):
     is_confirmed: bool = True
     # The node index and name of each file that the fault changed, or in which it may tear a write.
     damaged_files: list[tuple[int, str]] = []
+    # Of an administrator's command, whose words are the `kind`. No other command has this token.
+    actor: str = ""
+    # False if the command can succeed although it finds nothing to change.
+    is_change: bool = True
+
+
+class AuditEntry(msgspec.Struct, frozen=True):
+    """An entry of `fedpace audit --json`, or a record's attribution."""
+
+    actor: str
+    action: str
+    description: str = ""
+
+
+class MetricSample(msgspec.Struct):
+    """The whole fleet's sums in a status, for the weights first validated as `version`."""
+
+    version: int
+    report_count: int
+    counters: dict[str, int]
 
 
 class LedgerUpdate(msgspec.Struct, gc=False):
@@ -208,6 +249,7 @@ class LedgerDecision(msgspec.Struct):
     reason: str
     report_count: int
     evidence: str = "validation"
+    slope_count: int = 0
 
 
 class LedgerRecord(msgspec.Struct, gc=False):
@@ -226,6 +268,9 @@ class LedgerRecord(msgspec.Struct, gc=False):
     device_id: str = ""
     action: str = ""
     stage: str = ""
+    is_pinned: bool = False
+    cause: str = ""  # Why the publisher changed a channel.
+    attribution: AuditEntry | None = None
     candidate_loss: float | None = None
     # The record's own position. `sequence` is that of the seal which it refers to.
     log_sequence: int = 0
@@ -293,6 +338,11 @@ class Run(msgspec.Struct, kw_only=True):
     job_deadline_seconds: float = 0.0
     minimum_sample_count: int = 0
     data_cap_bytes: int = 0
+    maximum_interval_seconds: float = 0.0
+    model_name: str = ""
+    model_key: str = ""
+    audit_entries: list[AuditEntry] = []
+    metric_samples: list[MetricSample] = []
     parameter_count: int = 0
     load_start: float = 0.0
     load_end: float = 0.0

@@ -10,14 +10,15 @@ from collections.abc import Callable
 from dataclasses import dataclass, field
 from pathlib import Path
 
+from fedpace.deployment.connection import load_connection
 from tests.faults.collection import collect_evidence, read_settings, record_load, run_operator
 from tests.faults.history import MAX_FAILURE_FRACTION, Run, write_run
 from tests.faults.injection import archive_faults
+from tests.faults.injection.administrators import Task, read_audit_entries, run_administrators
 from tests.faults.injection.cluster import Cluster
 from tests.faults.injection.faults import Fault, crash_at_failpoint, ensure_partition
 from tests.faults.injection.isolation import Disk, Network, ThinDisk
 from tests.faults.injection.operator import STATUS_TIMEOUT_SECONDS, Changes, Operator, run_fedpace
-from tests.faults.injection.releases import run_releases
 from tests.faults.injection.stored_payloads import read_stored_bytes, search_copies, search_payloads
 from tests.faults.recording.devices import Workload
 from tests.faults.report import Report, create_report
@@ -29,9 +30,10 @@ OPERATOR_GUARANTEES = (18, 19)
 RETIREMENT_GUARANTEE, EVALUATION_GUARANTEE, IMPORT_GUARANTEE = 23, 24, 25
 LIBRARY_GUARANTEE, ARCHIVE_OUTAGE_GUARANTEE = 26, 27
 GATE_GUARANTEE, DATA_CAP_GUARANTEE, ERASURE_GUARANTEE = 28, 31, 32
-DOMAIN_GUARANTEE, REBUILD_GUARANTEE, PIN_GUARANTEE = 33, 34, 35
+DOMAIN_GUARANTEE, REBUILD_GUARANTEE = 33, 34
 SLOW_NODE_GUARANTEE, VOTER_GUARANTEE = 36, 37
-CHANNEL_GUARANTEE = 38
+JOB_GUARANTEE, MINIMUM_DEVICE_GUARANTEE, AUDIT_GUARANTEE = 39, 40, 41
+SIGNATURE_GUARANTEE, THRESHOLD_GUARANTEE, METRIC_GUARANTEE = 42, 43, 44
 INITIAL_MAX_STALENESS = 20
 # The resolution deadline is maximum_interval_seconds plus this.
 DEADLINE_MARGIN_SECONDS = 15.0
@@ -74,6 +76,8 @@ class Scenario:
     # Rollbacks, pauses and changes of settings, including to each of `policies`.
     has_operator: bool = True
     policies: tuple[str, ...] = ()
+    # They run concurrently, in place of that operator.
+    administrator_tasks: tuple[Task, ...] = ()
     guarantees: tuple[int, ...] = COMMON_GUARANTEES
     max_failure_fraction: float = MAX_FAILURE_FRACTION
     status_timeout_seconds: float = STATUS_TIMEOUT_SECONDS
@@ -101,14 +105,17 @@ def run_scenario(
             cluster.start_nodes()
         cluster.wait_until_restored()
         read_settings(installation, run)
+        if SIGNATURE_GUARANTEE in scenario.guarantees:
+            run.model_name = load_connection(installation).model_name
+            run.model_key = run_fedpace("model", "key", installation).strip()
         with contextlib.ExitStack() as stack:
             workloads = list(scenario.workloads)
             stack.enter_context(record_load(directory, installation, run, workloads, seed))
             try:
                 if scenario.has_operator:
                     _start_operator(stack, cluster, scenario)
-                if CHANNEL_GUARANTEE in scenario.guarantees:
-                    stack.enter_context(run_releases(cluster.operator, seed))
+                if tasks := scenario.administrator_tasks:
+                    stack.enter_context(run_administrators(cluster.operator, run, tasks, seed))
                 sequence = (
                     archive_faults.read_sequence(cluster) if scenario.waits_for_archive else 0
                 )
@@ -124,6 +131,8 @@ def run_scenario(
                 run.errors.append(traceback.format_exc(limit=-3))
             if ERASURE_GUARANTEE in scenario.guarantees:  # After the export, all may have expired.
                 stored_under_load = read_stored_bytes(directories)
+        if AUDIT_GUARANTEE in scenario.guarantees:
+            run.audit_entries = read_audit_entries(installation)
         evidence = collect_evidence(directory, installation, run, scenario.replay_count)
         if ERASURE_GUARANTEE in scenario.guarantees:
             for stored in (stored_under_load, read_stored_bytes(directories)):
@@ -181,10 +190,8 @@ def create_cluster(scenario: Scenario, directory: Path, seed: int) -> Cluster:
         failure_domains=list(scenario.failure_domains),
         prune_after_versions=scenario.prune_after_versions,
     )
-    # As 7 does, it needs the whole history. Pins and channels withhold accepted versions.
-    has_validators = any(item.validator_fraction for item in scenario.workloads)
-    is_withheld = PIN_GUARANTEE in run.guarantees or CHANNEL_GUARANTEE in run.guarantees
-    if has_validators and 7 in run.guarantees and not is_withheld:
+    # As 7 does, it needs the whole history.
+    if any(item.validator_fraction for item in scenario.workloads) and 7 in run.guarantees:
         run.guarantees.append(GATE_GUARANTEE)
     operator = Operator(installation, run, seed, scenario.status_timeout_seconds)
     cluster = Cluster(directory, run, operator, network, seed)

@@ -8,7 +8,9 @@ from dataclasses import replace
 import msgspec
 
 from fedpace.released.gate.requests import MAX_TRIAL_COUNT
+from tests.faults.history import CHANNEL_GUARANTEE, PIN_GUARANTEE
 from tests.faults.injection import (
+    administrators,
     archive_faults,
     disk_faults,
     domain_faults,
@@ -25,29 +27,33 @@ from tests.faults.injection import (
 from tests.faults.injection.cluster import Cluster
 from tests.faults.injection.evaluation_hook import HOOK_SETTINGS
 from tests.faults.injection.faults import Fault, find_failpoints, get_failpoint_faults
-from tests.faults.injection.releases import RELEASE_SETTINGS
 from tests.faults.injection.resources import accumulate_versions
 from tests.faults.recording.devices import Workload
+from tests.faults.recording.metrics import FALSE_ALARM_RATE
 from tests.faults.report import Report
 from tests.faults.scenario import (
     ARCHIVE_GUARANTEE,
     ARCHIVE_OUTAGE_GUARANTEE,
-    CHANNEL_GUARANTEE,
+    AUDIT_GUARANTEE,
     COMMON_GUARANTEES,
     DATA_CAP_GUARANTEE,
     DOMAIN_GUARANTEE,
     ERASURE_GUARANTEE,
     EVALUATION_GUARANTEE,
     IMPORT_GUARANTEE,
+    JOB_GUARANTEE,
     LIBRARY_GUARANTEE,
+    METRIC_GUARANTEE,
+    MINIMUM_DEVICE_GUARANTEE,
     OPERATOR_GUARANTEES,
     PARTITION_GUARANTEE,
-    PIN_GUARANTEE,
     PRUNING_GUARANTEE,
     REBUILD_GUARANTEE,
     RESUMPTION_GUARANTEE,
     RETIREMENT_GUARANTEE,
+    SIGNATURE_GUARANTEE,
     SLOW_NODE_GUARANTEE,
+    THRESHOLD_GUARANTEE,
     VOTER_GUARANTEE,
     Scenario,
 )
@@ -189,6 +195,41 @@ _PRUNING = replace(
     prune_after_versions=20,
     faults=[faults.kill_node, faults.kill_all_nodes, *disk_faults.DATA_LOSS_FAULTS],
     guarantees=(*_WITHOUT_HISTORY, PRUNING_GUARANTEE),
+)
+_ADMINISTERED = replace(
+    _UNARCHIVED,
+    settings=(
+        *FAST_SETTINGS,
+        *administrators.RELEASE_SETTINGS,
+        "validation.mode=required",
+        f"detection.false_alarm_rate={FALSE_ALARM_RATE}",
+    ),
+    workloads=(
+        Workload(
+            sessions_per_second=150,
+            validator_fraction=0.5,
+            further_features=("configuration", "signature"),
+            reports_metrics=True,
+        ),
+    ),
+    has_operator=False,
+    administrator_tasks=(
+        administrators.override_releases,
+        administrators.change_labels,
+        administrators.control_jobs,
+        administrators.inspect_and_revoke_devices,
+        administrators.sample_metrics,
+    ),
+    guarantees=(
+        *_WITHOUT_ARCHIVE,
+        CHANNEL_GUARANTEE,
+        JOB_GUARANTEE,
+        MINIMUM_DEVICE_GUARANTEE,
+        AUDIT_GUARANTEE,
+        SIGNATURE_GUARANTEE,
+        THRESHOLD_GUARANTEE,
+        METRIC_GUARANTEE,
+    ),
 )
 _CAPPED = replace(
     _BASE,
@@ -352,9 +393,41 @@ DEFAULT_SCENARIOS = {
     "channels": replace(
         _UNARCHIVED,
         faults=faults.PROCESS_FAULTS + faults.CLUSTER_PROCESS_FAULTS,
-        settings=(*FAST_SETTINGS, *RELEASE_SETTINGS),
+        settings=(*FAST_SETTINGS, *administrators.RELEASE_SETTINGS),
         has_operator=False,
+        administrator_tasks=(administrators.release_versions, administrators.change_labels),
         guarantees=(*COMMON_GUARANTEES, CHANNEL_GUARANTEE),
+    ),
+    "administration.nodes": _run_once(
+        replace(_ADMINISTERED, is_isolated=True),
+        *faults.PROCESS_FAULTS,
+        *faults.CLUSTER_PROCESS_FAULTS,
+        *faults.PARTITIONS[:3],
+        *get_failpoint_faults(faults.crash_at_failpoint, "publication.", "seal."),
+        faults.keep_node_down,
+        disk_faults.erase_disk,
+        disk_faults.restore_old_disk,
+        functools.partial(disk_faults.cut_power, is_total=True),
+    ),
+    "administration.voters": replace(
+        _run_once(_ADMINISTERED, voter_faults.lose_voters_in_turn),
+        node_count=5,
+        worker_count=1,
+        status_timeout_seconds=5,
+        exclusive_core_count=6,
+        guarantees=(*_ADMINISTERED.guarantees, REBUILD_GUARANTEE, VOTER_GUARANTEE),
+    ),
+    # The models of channels and jobs need the pruned records, and the audit must not.
+    "administration.pruning": replace(
+        _PRUNING,
+        has_operator=False,
+        administrator_tasks=(
+            administrators.change_labels,
+            administrators.control_jobs,
+            administrators.inspect_and_revoke_devices,
+        ),
+        workloads=_ADMINISTERED.workloads,
+        guarantees=(*_PRUNING.guarantees, AUDIT_GUARANTEE, SIGNATURE_GUARANTEE),
     ),
     "full_log_disk": _run_once(_BASE, disk_faults.fill_log_disk),
     "firewalls.ports": _run_once(_FIREWALLED, *firewalls.PORT_PARTITIONS),

@@ -13,6 +13,7 @@ from tests.faults.__main__ import select_by_commit
 from tests.faults.checks import CHECKS, check_guarantees
 from tests.faults.checks.evidence import Evidence, subtract_intervals
 from tests.faults.checks.model_steps import compute_step_error
+from tests.faults.example_administration import CANARY_ID, EXCLUDED_ID, STABLE_ID
 from tests.faults.example_history import (
     HISTORY_VARIANTS,
     create_history,
@@ -20,6 +21,7 @@ from tests.faults.example_history import (
     find_digest,
 )
 from tests.faults.history import (
+    AuditEntry,
     Event,
     History,
     LedgerDecision,
@@ -98,7 +100,7 @@ def change_request(kind: str, time: float, device_id: str, **fields: object) -> 
     return lambda history: set_fields(get_request(history, kind, time, device_id), **fields)
 
 
-def change_event(kind: str, **fields: object) -> Change:
+def change_event(kind: str, /, **fields: object) -> Change:
     return lambda history: set_fields(Evidence(history).get_events(kind)[0], **fields)
 
 
@@ -165,6 +167,30 @@ def use_policy_without_formula(history: History) -> None:
 def apply_across_rollback(history: History) -> None:
     history.versions.append(replace(history.versions[2], version=5))
     set_fields(get_row(history, "d"), base_version=3, version=5, staleness=1)
+
+
+def change_offer(time: float, device_id: str, version: int) -> Change:
+    return change_response("check_in", time, device_id, inference_version=version)
+
+
+def answer_from_before_the_release(history: History) -> None:
+    """Only the answer at time 3 shows that the publisher's record had been applied by then."""
+    get_request(history, "check_in", 4, STABLE_ID).device_id = CANARY_ID
+
+
+def add_channel_record(**fields: object) -> Change:
+    record = replace(LedgerRecord("channel", action="promote", is_pinned=True), **fields)
+    return lambda history: history.records.append(record)
+
+
+def add_entry(entry: AuditEntry) -> Change:
+    return lambda history: history.run.audit_entries.append(entry)
+
+
+def change_sums(version: int, report_count: int, **counters: int) -> Change:
+    return lambda history: set_fields(
+        history.run.metric_samples[version], report_count=report_count, counters=counters
+    )
 
 
 DOCTORED_HISTORIES: list[tuple[int, str, Change]] = [
@@ -355,12 +381,57 @@ DOCTORED_HISTORIES: list[tuple[int, str, Change]] = [
     ),
     (36, "slow uploads", delay_uploads(31, 33)),
     (36, "no baseline", remove_requests(lambda item: item.kind == "upload" and item.start < 20)),
-    (38, "canary outside its stage", change_response("check_in", 2, "d0-1", inference_version=2)),
-    (38, "promotion lost", change_response("check_in", 3, "d0-0", inference_version=0)),
-    (38, "abort lost", change_response("check_in", 5, "d0-2", inference_version=2)),
-    (38, "abort to other weights", change_version(3, inference_digest="model2")),
-    (38, "abort restarts training", change_version(4, digest="model1")),
-    (38, "abort without a record", lambda history: history.records.pop()),
+    (38, "canary outside its stage", change_offer(4, STABLE_ID, 2)),
+    (38, "labelled device left out", change_offer(1, CANARY_ID, 0)),
+    (38, "promotion lost", change_offer(2, STABLE_ID, 0)),
+    (38, "left the release with its label", change_offer(5, CANARY_ID, 1)),
+    (38, "abort lost", change_offer(7, CANARY_ID, 2)),
+    (38, "pinned version replaced", change_offer(15, STABLE_ID, 6)),
+    (38, "node behind another's answer", answer_from_before_the_release),
+    (38, "abort to other weights", change_version(4, inference_digest="03")),
+    (38, "abort restarts training", change_version(5, digest="01")),
+    (38, "abort without a record", lambda history: history.records.pop(9)),
+    (38, "version republished without an abort", change_version(8, reissued_version=1)),
+    (38, "released without the gate", lambda history: history.records[5].decisions.clear()),
+    (38, "stage skipped", lambda history: history.records.pop(6)),
+    (38, "abort pins by itself", lambda history: set_fields(history.records[6], is_pinned=True)),
+    (38, "publisher ignores a pin", add_channel_record(version=8, cause="x", stage="20%")),
+    (38, "stable version lowered", add_channel_record(version=1, attribution=AuditEntry("", ""))),
+    (39, "excluded device trains", change_response("check_in", 11, EXCLUDED_ID, action="train")),
+    (39, "asked to validate", change_response("check_in", 11, EXCLUDED_ID, validation_trial=1)),
+    (39, "long wait", change_response("check_in", 11, EXCLUDED_ID, retry_after_seconds=901)),
+    (39, "excluded update applied", change_row(EXCLUDED_ID, status="applied")),
+    (39, "exclusion lost", change_event("jobs exclude", value="group=c")),
+    (39, "other configuration", change_event("jobs configure", value=6)),
+    (40, "one device", remove_row("a")),
+    (40, "one device twice", lambda history: set_fields(history.updates[0], device_id="b")),
+    (40, "never too few", remove_row("c")),
+    (41, "entry lost", lambda history: history.run.audit_entries.pop()),
+    (41, "entry repeated", lambda history: add_entry(history.run.audit_entries[0])(history)),
+    (41, "entry invented", add_entry(AuditEntry("administrator:other", "pin"))),
+    (41, "other actor", change_event("pin", actor="administrator:other")),
+    (41, "other action", change_event("pin", kind="rollback")),
+    (41, "change without an actor", lambda history: history.records.append(LedgerRecord("label"))),
+    *(
+        (42, f"other {name}", change_response("check_in", 3, "a", **{name: value}))
+        for name, value in (
+            ("signature_r", None),
+            ("inference_version", 2),
+            ("inference_digest", "02"),
+            ("inference_compact_digest", "02"),
+            ("inference_compact_encoding", "float16"),
+            ("inference_threshold", 1.0),
+        )
+    ),
+    (42, "other model", change_run(model_name="other")),
+    (43, "other weights' threshold", change_response("check_in", 3, "a", inference_digest="02")),
+    (43, "no threshold", change_response("check_in", 3, "a", inference_threshold=None)),
+    (44, "one counted twice, one lost", change_sums(1, 2, digits_0=2)),
+    (44, "report never sent", change_sums(1, 3, digits_0=21)),
+    (44, "report lost", change_sums(1, 1, digits_0=1)),
+    (44, "wrong count", change_sums(1, 3, digits_0=5)),
+    (44, "served weights counted twice", change_sums(0, 3, served=3)),
+    (44, "not in the ledger", lambda history: history.records.pop(0)),
     (35, "pin lost", change_response("check_in", 45, inference_version=5)),
     (35, "pin of an older version", change_response("check_in", 42, inference_version=3)),
     (35, "training stopped", lambda history: set_fields(history.run.events[-1], end=43.5)),
@@ -386,8 +457,25 @@ def test_correct_history_passes_every_check() -> None:
 def test_with_channels_each_device_keeps_its_own_highest_version() -> None:
     history = HISTORY_VARIANTS[38]()
     assert not CHECKS[10](Evidence(history)).violations
-    change_response("check_in", 3, "d0-0", inference_version=1)(history)
+    change_offer(5, CANARY_ID, 1)(history)
     assert CHECKS[10](Evidence(history)).violations
+
+
+@pytest.mark.parametrize(
+    "change",
+    [
+        change_row("a", status="rejected", reason="forbidden"),
+        change_row("c", version=6),
+        change_run(maximum_interval_seconds=3),
+    ],
+    ids=["not excluded", "enough devices", "before its deadline"],
+)
+def test_rejections_by_job_control_need_their_cause(change: Change) -> None:
+    history = HISTORY_VARIANTS[39]()
+    history.run.load_end = 20
+    assert not CHECKS[12](Evidence(history)).violations
+    change(history)
+    assert "reason is false" in "".join(CHECKS[12](Evidence(history)).violations)
 
 
 def test_every_guarantee_has_a_doctored_history() -> None:
@@ -555,16 +643,38 @@ def test_exactly_the_jobs_of_a_probe_have_its_deadline_and_no_weight(
         for row in history.updates:
             row.weight = 0.0 if row.base_version == 0 else row.weight
         for request in history.requests:
+            request.response.weight = request.response.weight if request.version else 0.0
             request.response.deadline_seconds = request.response.deadline_seconds and 0.001
     for number in (9, 29):
         assert (not CHECKS[number](Evidence(history)).violations) == (is_probe == has_probe_terms)
 
 
-def test_probes_may_not_accept_a_version_once_devices_validate() -> None:
-    history = HISTORY_VARIANTS[28]()
-    decisions = [LedgerDecision(99, 1, "accepted", 0, "probes")]
-    history.records.append(LedgerRecord("publication", entry=LedgerEntry(9), decisions=decisions))
-    assert "probes accepted" in "".join(CHECKS[28](Evidence(history)).violations)
+@pytest.mark.parametrize("weight", [0.0, 0.5])
+def test_receipts_must_confirm_a_probe_whose_record_was_pruned(weight: float) -> None:
+    history = create_history()
+    change_response("check_in", 6, "n", version=1, deadline_seconds=0.001)(history)
+    change_response("final_receipt", 48, "c", weight=weight)(history)
+    assert bool(CHECKS[29](Evidence(history)).violations) == bool(weight)
+
+
+@pytest.mark.parametrize(
+    ("request_index", "slope_count", "is_correct"),
+    [(2, 1, True), (1, 1, False), (2, 0, False), (2, 2, False)],
+)
+def test_probes_accept_only_with_their_updates_and_before_devices_validate(
+    request_index: int, slope_count: int, is_correct: bool
+) -> None:
+    """Version 2 applies the one update from the probe, and so decides the trial."""
+    history = create_history()
+    decisions = [LedgerDecision(99, 1, "accepted", 0, "probes", slope_count)]
+    history.records = [
+        LedgerRecord("publication", entry=LedgerEntry(1, (99, 0))),
+        LedgerRecord("publication", entry=LedgerEntry(2)),
+        LedgerRecord("publication", entry=LedgerEntry(3), decisions=decisions),
+    ]
+    history.records.insert(request_index, LedgerRecord("validation_request"))
+    violations = CHECKS[28](Evidence(history)).violations
+    assert any("probes" in item for item in violations) != is_correct
 
 
 def test_trials_are_counted_only_after_a_lost_request() -> None:

@@ -3,15 +3,19 @@
 from collections.abc import Callable
 
 from tests.faults.checks import (
+    audit,
     availability,
     channels,
     commands,
+    detection,
     evaluation,
+    jobs,
     latency,
     outcomes,
     redundancy,
     retention,
     scheduling,
+    signatures,
     staleness,
     validation,
     versions,
@@ -58,6 +62,12 @@ CHECKS: dict[int, Callable[[Evidence], Verdict]] = {
     36: latency.check_latency_beside_slow_node,
     37: redundancy.check_voter_losses,
     38: channels.check_channels,
+    39: jobs.check_job_control,
+    40: jobs.check_minimum_device_count,
+    41: audit.check_audit,
+    42: signatures.check_signatures,
+    43: detection.check_thresholds,
+    44: detection.check_metric_sums,
 }
 
 

@@ -1,88 +1,97 @@
-"""Guarantee 38: a release reaches only its stages, and an abort or a promotion reaches everyone."""
+"""Guarantee 38: a release reaches exactly its stages, and an abort or a pin reaches everyone."""
 
-import bisect
-import hashlib
+import itertools
 
+from tests.faults.checks.control_states import ControlState, list_control_states, match_check_ins
 from tests.faults.checks.evidence import Evidence, Verdict
-from tests.faults.history import CANARY_PERCENT, LABELLED_DEVICE_IDS
-
-_LABELLED_IDS = frozenset(LABELLED_DEVICE_IDS)
+from tests.faults.checks.validation import UNLOGGED_VERSION_COUNT, list_acceptances
+from tests.faults.history import RELEASE_STAGES
 
 
 def check_channels(evidence: Evidence) -> Verdict:
-    """38. Guarantee 10 covers each single device, whatever its labels and channel."""
-    verdict = Verdict()
-    records = [item for item in evidence.history.records if item.action == "promote"]
-    released_versions = {item.version for item in records}
-    abort_versions = _check_aborts(evidence, verdict)
-    stable_versions = {0, *abort_versions, *(item.version for item in records if not item.stage)}
-    ends, highest_versions, canary_count = [-1.0], [0], 0
-    for request in evidence.requests:
-        if (version := request.response.inference_version) is None:
-            continue
-        can_be_canary = _can_be_canary(request.device_id)
-        canary_count += version not in stable_versions
+    """38. Each check-in has the version of its device's channel, and no channel goes back.
+
+    This is guarantee 10 across devices, while channels serve different versions at once.
+    """
+    verdict, states = Verdict(), list_control_states(evidence)
+    matches = match_check_ins(
+        evidence,
+        verdict,
+        lambda state, item: (
+            item.response.inference_version == state.get_served_version(item.device_id)
+        ),
+        "a device did not get the version of its channel",
+    )
+    canary_versions = {
+        state.canary_version for state, request in matches if state.is_canary(request.device_id)
+    }
+    accepted_versions = {version for _, version in list_acceptances(evidence)}
+    for previous, state in itertools.pairwise(states):
         verdict.require(
-            version in stable_versions or (can_be_canary and version in released_versions),
-            "a device got a version that was not released to it",
-            request,
+            previous.stable_version <= state.stable_version <= state.version
+            and (
+                previous.canary_version in (None, state.canary_version)
+                or (previous.canary_version or 0) <= state.stable_version
+            )
+            and (state.canary_version is None or state.stable_version < state.canary_version),
+            "a record lowered the version of a channel",
+            previous,
+            state,
         )
-        # An abort counts as soon as any answer's current version includes it.
-        received_version = evidence.get_received_version(request.start)
-        minimum_version = max(
-            highest_versions[bisect.bisect_left(ends, request.start) - 1],
-            max((item for item in abort_versions if item <= received_version), default=0),
-        )
-        verdict.require(
-            version >= minimum_version,
-            "a version precedes the stable one",
-            minimum_version,
-            request,
-        )
-        if not can_be_canary:
-            ends.append(request.end)
-            highest_versions.append(max(highest_versions[-1], version))
-    verdict.require(canary_count, "no device got a version that was later aborted")
-    verdict.require(released_versions & stable_versions, "no version became stable")
+        if state.record.type in ("channel", "rollback"):
+            is_kept = state.record.is_pinned == state.is_pinned
+            verdict.require(is_kept, "a record set or lost a pin by itself", state.record, state)
+        if state.record.action and not state.record.attribution:
+            is_logged = state.version <= states[-1].version - UNLOGGED_VERSION_COUNT
+            is_accepted = state.record.version in accepted_versions or not is_logged
+            _check_automatic_change(verdict, previous, state, is_accepted=is_accepted)
+        if state.record.action == "abort":
+            _check_abort(evidence, verdict, previous)
+    aborts = [state.version - 1 for state in states if state.record.action == "abort"]
+    reissues = [
+        row.version for row in evidence.history.versions if row.reissued_version is not None
+    ]
+    verdict.require(aborts == reissues, "aborts and their versions differ", aborts, reissues)
+    stable_versions = {state.stable_version for state in states}
+    verdict.require(canary_versions - stable_versions, "no device got a version that was aborted")
+    verdict.require(canary_versions & stable_versions, "no release became stable")
     return verdict
 
 
-def _check_aborts(evidence: Evidence, verdict: Verdict) -> list[int]:
-    """Return the versions that republish stable weights."""
-    rows = [row for row in evidence.history.versions if row.reissued_version is not None]
-    stable_version, remaining_rows = 0, list(rows)
-    for record in evidence.history.records:
-        if record.action == "promote" and not record.stage:
-            stable_version = record.version or 0
-        elif record.action == "abort":
-            verdict.require(remaining_rows, "an abort published no version", record)
-            if not remaining_rows:
-                break
-            row, source = remaining_rows.pop(0), evidence.versions[stable_version]
-            parent, copy = (evidence.versions.get(row.version + step) for step in (-1, 1))
-            verdict.require(
-                row.served_digest == source.served_digest and row.version > (record.version or 0),
-                "an abort did not publish the stable weights under a higher number",
-                row,
-                source,
-            )
-            verdict.require(
-                parent
-                and copy
-                and (parent.digest, parent.served_digest) == (copy.digest, copy.served_digest)
-                and not (row.rejected_count or copy.rejected_count),
-                "an abort changed the training",
-                parent,
-                copy,
-            )
-            stable_version = row.version
-    verdict.require(
-        not remaining_rows, "a version was republished without an abort", remaining_rows
+def _check_automatic_change(
+    verdict: Verdict, previous: ControlState, state: ControlState, *, is_accepted: bool
+) -> None:
+    record = state.record
+    verdict.require(not previous.is_pinned, "the publisher changed a pinned channel", record)
+    if record.action == "promote":
+        next_stage = next((stage for stage in RELEASE_STAGES if stage not in previous.stages), "")
+        verdict.require(
+            record.stage == next_stage
+            and (is_accepted or record.version == previous.canary_version),
+            "the publisher skipped a stage, or released a version that the gate has not accepted",
+            record,
+            previous,
+        )
+
+
+def _check_abort(evidence: Evidence, verdict: Verdict, previous: ControlState) -> None:
+    source, parent, row, copy = map(
+        evidence.versions.get,
+        (previous.stable_version, *range(previous.version, previous.version + 3)),
     )
-    return [row.version for row in rows]
-
-
-def _can_be_canary(device_id: str) -> bool:
-    digest = hashlib.blake2b(device_id.encode(), digest_size=16).digest()
-    position = int.from_bytes(digest[:8], "little", signed=True) / 2**64 + 0.5
-    return device_id in _LABELLED_IDS or position < CANARY_PERCENT / 100
+    verdict.require(
+        previous.canary_version and row and source and row.served_digest == source.served_digest,
+        "an abort did not publish the stable weights under a higher number",
+        row,
+        source,
+    )
+    verdict.require(
+        parent
+        and row
+        and copy
+        and (parent.digest, parent.served_digest) == (copy.digest, copy.served_digest)
+        and not (row.rejected_count or copy.rejected_count),
+        "an abort changed the training",
+        parent,
+        copy,
+    )

@@ -20,6 +20,8 @@ _REQUIREMENTS = {
     "validation_trial": {"validation"},
     "candidate_digest": {"validation"},
     "candidate_compact_digest": {"validation", "compact"},
+    "configuration": {"configuration", "train"},
+    "signature_r": {"signature"},
 }
 # docs/guides/scheduling.md: a job's cost besides its bodies, and how much of the cap jobs may use.
 _JOB_OVERHEAD_BYTES = 3 * 4200
@@ -44,7 +46,7 @@ def check_optional_fields(evidence: Evidence) -> Verdict:
         if reply.deadline_seconds is not None or (
             run.job_deadline_seconds and {"deadline", "train"} <= conditions
         ):
-            # Without its record, the first reply says whether a version is a probe.
+            # Without its record, the first reply says so, and the receipts must confirm a probe.
             is_probe = probe_flags.setdefault(
                 reply.version or 0, reply.deadline_seconds == _PROBE_DEADLINE_SECONDS
             )
@@ -55,6 +57,10 @@ def check_optional_fields(evidence: Evidence) -> Verdict:
                 "a deadline or its minimum_sample_count differs from the settings",
                 request,
             )
+    for request in evidence.final_receipts.values():
+        if probe_flags.get(request.version) and request.response.status == "applied":
+            is_probed = request.response.weight == 0
+            verdict.require(is_probed, "a job with a probe's deadline has a weight", request)
     if check_ins:
         verdict.require(
             {bool(request.features) for request in check_ins} == {False, True},

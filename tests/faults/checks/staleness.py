@@ -6,6 +6,7 @@ import math
 from collections import defaultdict
 from functools import cached_property
 
+from tests.faults.checks.control_states import get_publication_states
 from tests.faults.checks.evidence import Evidence, Verdict
 from tests.faults.checks.refusals import UNCONDITIONAL_REASONS, check_failure_rates
 from tests.faults.history import LedgerUpdate, Request
@@ -72,6 +73,7 @@ class _ReasonOracle:
             )
             for change in evidence.get_events("set_max_staleness")
         ]
+        self._states = get_publication_states(evidence)
         self._accepted: dict[str, list[tuple[int, float]]] = defaultdict(list)
         for row in evidence.history.updates:
             key = (row.device_id, row.base_version), row.digest
@@ -84,6 +86,16 @@ class _ReasonOracle:
         for request in sorted(self._evidence.requests, key=lambda request: request.start):
             starts[request.device_id].append(request.start)
         return starts
+
+    @cached_property
+    def _candidate_ids(self) -> dict[int | None, set[str]]:
+        """By version, the devices that counted towards `minimum_device_count` and were resolved."""
+        device_ids = defaultdict(set)
+        for row in self._evidence.history.updates:
+            is_probe = self._evidence.probe_flags.get(row.base_version)
+            if row.reason in (None, "precondition_failed") and not is_probe:
+                device_ids[row.version].add(row.device_id)
+        return device_ids
 
     def is_too_stale(self, base_version: int, current_version: int, time: float) -> bool:
         index = bisect.bisect_right(self._versions, current_version)
@@ -100,6 +112,15 @@ class _ReasonOracle:
             return self.is_too_stale(row.base_version, row.version - 1, time)
         if row.reason == "rolled_back":
             return evidence.versions[row.version].restored_version is not None
+        if (state := self._states.get(row.version)) and row.reason == "forbidden":
+            return state.is_excluded(row.device_id)
+        if state and row.reason == "precondition_failed":
+            start, _ = evidence.submissions[(row.device_id, row.base_version), row.digest]
+            seconds = evidence.get_publication_time(row.version) - start
+            return (
+                len(self._candidate_ids[row.version]) < state.minimum_device_count
+                and seconds >= evidence.run.maximum_interval_seconds
+            )
         # No run lasts until payload_deadline_seconds, and no valid payload can fail a step.
         return False
 

@@ -6,13 +6,19 @@ import math
 from collections import Counter, defaultdict
 
 from tests.faults.checks.evidence import Evidence, Verdict
-from tests.faults.history import LedgerDecision, LedgerRecord, Request
+from tests.faults.history import (
+    CHANNEL_GUARANTEE,
+    PIN_GUARANTEE,
+    LedgerDecision,
+    LedgerRecord,
+    Request,
+)
 from tests.faults.recording.validation import MINORITY_COHORT, get_cohort, get_quality
 
 # docs/guides/validation.md: a group in which this many devices all report a regression withholds.
 _GROUP_REPORT_COUNT = 6
 # A decision is logged by the first version whose step starts after it.
-_UNLOGGED_VERSION_COUNT = 2
+UNLOGGED_VERSION_COUNT = 2
 _NON_FINITE_LOSS = 1e30  # As the ledger logs it.
 
 
@@ -20,12 +26,7 @@ def check_validation_gate(evidence: Evidence) -> Verdict:
     """28. Once a device validates, only an accepted version or a rollback is served."""
     verdict = Verdict()
     invitations = [item for item in evidence.requests if item.response.validation_trial is not None]
-    decisions = [
-        (record.entry.version, decision)
-        for record in evidence.history.records
-        if record.entry
-        for decision in record.decisions
-    ]
+    decisions = list_decisions(evidence)
     reasons = {decision.reason for _, decision in decisions if decision.evidence == "validation"}
     verdict.require(
         "accepted" in reasons and reasons & {"worse", "group_worse"},
@@ -35,28 +36,32 @@ def check_validation_gate(evidence: Evidence) -> Verdict:
     _check_invitations(evidence, verdict, invitations)
     reporters = _check_reports(evidence, verdict, invitations)
     trial_counts = Counter(decision.trial for _, decision in decisions)
-    last_probed_version = find_last_ungated_version(evidence) + _UNLOGGED_VERSION_COUNT
     for version, decision in decisions:
         verdict.require(trial_counts[decision.trial] == 1, "a trial was decided twice", decision)
         if decision.evidence == "validation":
             _check_decision(evidence, verdict, decision, reporters[decision.trial])
         else:
-            verdict.require(
-                decision.reason != "accepted" or version <= last_probed_version,
-                "probes accepted a version although devices validate",
-                decision,
-            )
-    _check_offers(evidence, verdict, decisions, invitations)
+            _check_probe_decision(evidence, verdict, decision, version)
+    if CHANNEL_GUARANTEE not in evidence.run.guarantees:  # That check knows each device's offer.
+        _check_offers(evidence, verdict, decisions, invitations)
     return verdict
+
+
+def list_decisions(evidence: Evidence) -> list[tuple[int, LedgerDecision]]:
+    """Return each decision with the version that logs it."""
+    return [
+        (record.entry.version, decision)
+        for record in evidence.history.records
+        if record.entry
+        for decision in record.decisions
+    ]
 
 
 def list_acceptances(evidence: Evidence) -> list[tuple[int, int]]:
     """Return each version that logs an accepting decision, with the version that was accepted."""
     return [
-        (record.entry.version, decision.candidate_version)
-        for record in evidence.history.records
-        if record.entry
-        for decision in record.decisions
+        (version, decision.candidate_version)
+        for version, decision in list_decisions(evidence)
         if decision.reason == "accepted"
     ]
 
@@ -153,6 +158,32 @@ def _check_decision(
         verdict.require(quality != "better", "a better version counted as worse", decision)
 
 
+def _check_probe_decision(
+    evidence: Evidence, verdict: Verdict, decision: LedgerDecision, logged_version: int
+) -> None:
+    """A publication ends a trial of probes, so the version before `logged_version` decided it."""
+    entries = (record.entry for record in evidence.history.records if record.entry)
+    probes = {item.version for item in entries if item.probe and item.probe[0] == decision.trial}
+    update_count = sum(
+        row.base_version in probes
+        for version in range(min(probes, default=logged_version), logged_version)
+        for row in evidence.applied_rows.get(version, [])
+    )
+    count = max(decision.report_count, decision.slope_count)
+    verdict.require(
+        count <= update_count,
+        "a decision counts more results than its probes have updates",
+        decision,
+        update_count,
+    )
+    verdict.require(
+        decision.reason != "accepted"
+        or (count and logged_version - 1 <= find_last_ungated_version(evidence)),
+        "probes accepted a version without a result, or although devices validate",
+        decision,
+    )
+
+
 def _check_offers(
     evidence: Evidence,
     verdict: Verdict,
@@ -173,7 +204,8 @@ def _check_offers(
         and get_quality(item.response.candidate_digest or "") in ("better", "worse_for_cohort")
     }
     last_ungated_version = find_last_ungated_version(evidence)
-    last_logged_version = max(evidence.versions, default=0) - _UNLOGGED_VERSION_COUNT
+    has_pins = PIN_GUARANTEE in evidence.run.guarantees  # They withhold accepted versions.
+    last_logged_version = max(evidence.versions, default=0) - UNLOGGED_VERSION_COUNT
     for request in evidence.requests:
         version, offer = request.response.version or 0, request.response.inference_version
         if offer is not None:
@@ -184,5 +216,5 @@ def _check_offers(
                 "a check-in offered a version that the gate has not accepted",
                 request,
             )
-            minimum = minimums[bisect.bisect(thresholds, version) - 1]
+            minimum = 0 if has_pins else minimums[bisect.bisect(thresholds, version) - 1]
             verdict.require(offer >= minimum, "an accepted version was withheld", request, minimum)

@@ -5,6 +5,7 @@ import itertools
 import math
 
 from tests.faults.checks.evidence import Evidence, Verdict
+from tests.faults.history import CHANNEL_GUARANTEE
 
 
 def check_version_order(evidence: Evidence) -> Verdict:
@@ -112,7 +113,7 @@ def check_monotonic_reads(evidence: Evidence) -> Verdict:
             received = evidence.get_received_version(request.start)
             verdict.require(version >= received, "the version decreased", received, request)
     # Channels serve different versions at once. Guarantee 38 then compares across devices.
-    has_channels = any(record.stage for record in evidence.history.records)
+    has_channels = CHANNEL_GUARANTEE in evidence.run.guarantees
     observations: dict[str, tuple[list[float], list[int]]] = {}
     for request in evidence.requests:
         if (version := request.response.inference_version) is not None:

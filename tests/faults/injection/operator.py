@@ -221,11 +221,13 @@ class Operator:
         with self._lock:
             self._record_command(kind, value, ["config", "set"], [f"{key}={value}"])
 
-    def try_command(self, command: list[str], arguments: list[str]) -> bool:
+    def try_command(
+        self, command: list[str], arguments: list[str], directory: Path | None = None
+    ) -> bool:
         """A command may fail during a fault, but not with a traceback or a usage error."""
         start = time.monotonic()
         try:
-            run_fedpace(*command, self.directory, *arguments, timeout_seconds=90)
+            run_fedpace(*command, directory or self.directory, *arguments, timeout_seconds=90)
         except RuntimeError as error:
             failure = Event("failed_command", start, time.monotonic(), [], str(error), False)
             self._run.events.append(failure)

@@ -96,13 +96,15 @@ class RecordingClient:
             self._highest_version = max(self._highest_version, response.version)
         return self.record_request(request)
 
-    async def send_report(self, device_id: str, trial: int, report: Report) -> Request:
+    async def send_report(
+        self, device_id: str, trial: int, report: Report, metric_headers: dict[str, str]
+    ) -> Request:
         path = f"/validations/{trial}/{quote(device_id, safe='')}"
         headers = {
             "fedpace-served-loss": str(report.served_loss),
             "fedpace-candidate-loss": str(report.candidate_loss),
             "fedpace-sample-count": str(report.sample_count),
-        }
+        } | metric_headers
         request = await self._call(
             "validation_report", self.choose_node(), path, device_id, trial, headers, "PUT"
         )

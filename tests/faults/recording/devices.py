@@ -4,6 +4,7 @@ import asyncio
 import functools
 import hashlib
 import random
+from collections import Counter
 
 import msgspec
 
@@ -67,6 +68,9 @@ class Workload(msgspec.Struct, frozen=True, kw_only=True):
     validator_fraction: float = 0.0
     # Sessions of devices that obey `wait`. Each of them soon reaches its data cap.
     metered_fraction: float = 0.0
+    # Sessions with features also announce these.
+    further_features: tuple[str, ...] = ()
+    reports_metrics: bool = False
 
 
 async def query_outcome(client: RecordingClient, identity: Identity, kind: RequestKind) -> Response:
@@ -93,6 +97,7 @@ class Fleet:
         self._earlier_updates: list[Update] = []
         self.identities: set[Identity] = set()
         self._downloaded_digests: set[str] = set()
+        self._report_counts = Counter[int]()  # By trial.
         self._metered_count, self._idle_metered_ids = 0, list[str]()
         self._behaviours = {
             self.upload_until_final: 80,
@@ -166,6 +171,8 @@ class Fleet:
             return
         if generator.random() < workload.validator_fraction:
             features = (*features, "validation")
+        if features:
+            features += workload.further_features
         if self._earlier_updates and generator.random() < 0.04:
             await self.upload_until_final(generator.choice(self._earlier_updates))
         if generator.random() < workload.new_device_fraction:
@@ -219,8 +226,10 @@ class Fleet:
             return None
         if features:
             await self._download_new_weights(request)
-        if request.response.validation_trial is not None:
-            await validate_candidate(self._client, request, self._generator)
+        if (trial := request.response.validation_trial) is not None:
+            index = self._report_counts[trial] if self._workload.reports_metrics else None
+            self._report_counts[trial] += 1
+            await validate_candidate(self._client, request, self._generator, index)
         return request.response.version
 
     async def _download_new_weights(self, check_in: Request) -> None:

@@ -2,13 +2,17 @@
 recomputes."""
 
 import asyncio
+import functools
 import math
 import random
 import zlib
 from typing import Literal
 
+from msgspec.structs import replace
+
 from tests.faults.history import TEMPORARY_STATUSES, Report, Request
 from tests.faults.recording.client import RecordingClient
+from tests.faults.recording.metrics import METRICS_SAMPLE_COUNT, format_metric_headers
 
 Quality = Literal["better", "worse", "worse_for_cohort", "non_finite"]
 MINORITY_COHORT = "minority"
@@ -40,15 +44,24 @@ def compute_loss_ratio(digest: str, cohort: str) -> float:
 
 
 async def validate_candidate(
-    client: RecordingClient, check_in: Request, generator: random.Random
+    client: RecordingClient, check_in: Request, generator: random.Random, report_index: int | None
 ) -> None:
-    """Report as the check-in asks. Sometimes also send a false report, which must not count."""
+    """Report as the check-in asks, and with `report_index` add metrics.
+
+    Sometimes also send a false report, which must not count.
+    """
     device_id, offer = check_in.device_id, check_in.response
     trial, served_loss = offer.validation_trial or 0, generator.uniform(0.9, 1.1)
-    ratio = compute_loss_ratio(offer.candidate_digest or "", get_cohort(device_id))
+    digests = offer.inference_digest or "", offer.candidate_digest or ""
+    ratio = compute_loss_ratio(digests[1], get_cohort(device_id))
     report = Report(served_loss, served_loss * ratio * generator.uniform(0.98, 1.02), _SAMPLE_COUNT)
-    while (await client.send_report(device_id, trial, report)).http_status in TEMPORARY_STATUSES:
+    headers = {}
+    if report_index is not None:
+        report = replace(report, sample_count=METRICS_SAMPLE_COUNT, index=report_index)
+        headers = format_metric_headers(*digests, report_index, generator)
+    send_report = functools.partial(client.send_report, trial=trial, metric_headers=headers)
+    while (await send_report(device_id, report=report)).http_status in TEMPORARY_STATUSES:
         await asyncio.sleep(generator.uniform(0, 0.5))
     if generator.random() < 0.2:
         sender = generator.choice([device_id, f"uninvited-{generator.getrandbits(48):x}"])
-        await client.send_report(sender, trial, Report(served_loss, 0.01, _SAMPLE_COUNT))
+        await send_report(sender, report=replace(report, candidate_loss=0.01))
