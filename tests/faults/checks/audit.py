@@ -42,6 +42,8 @@ def check_audit(evidence: Evidence) -> Verdict:
     for command in evidence.run.events:
         if command.actor:
             listed = entries.pop(command.actor, [])
+            if command.kind == "revoke":  # It looks the device up, to warn of a misspelling.
+                listed = [entry for entry in listed if entry.action != "lookup"]
             max_count = evidence.run.node_count if command.kind == "receipt" else 1
             verdict.require(
                 (command.is_confirmed and command.is_change) <= len(listed) <= max_count

@@ -43,13 +43,16 @@ def check_thresholds(evidence: Evidence) -> Verdict:
 
 
 def check_metric_sums(evidence: Evidence) -> Verdict:
-    """44. A model's sums have each logged report at most once, and all that decided its trial."""
+    """44. A model's sums have each logged report at most once, and all that accepted it.
+
+    A rejection may rest on more reports, since the sums take only a prefix of the requests.
+    """
     verdict = Verdict()
     candidate_indexes, served_counts = _count_logged_reports(evidence)
     decided_counts = {
         decision.candidate_version: decision.report_count
         for _, decision in list_decisions(evidence)
-        if decision.reason not in ("cancelled", "too_few_reports")
+        if decision.reason == "accepted"
     }
     for sample in evidence.run.metric_samples:
         row, indexes = evidence.versions.get(sample.version), decode_report_indexes(sample.counters)
@@ -67,7 +70,7 @@ def check_metric_sums(evidence: Evidence) -> Verdict:
         # A new threshold for served weights restarts their sums.
         verdict.require(
             served_count or candidate_count >= decided_counts.get(sample.version, 0),
-            "the sums lack reports that decided the trial",
+            "the sums lack reports that accepted the version",
             sample,
             decided_counts.get(sample.version),
         )

@@ -50,7 +50,9 @@ class Administrator:
         self._names, self._stop = (f"{name}-{index}" for index in itertools.count()), stop
         self.directory = operator.directory.parent / "administrators" / name
         connection = load_connection(operator.directory)
-        shutil.copytree(connection.admin_directory, self.directory)
+        self.directory.mkdir(parents=True)
+        for file_name in ("connection.toml", "ca.pem"):  # What a second operator gets.
+            shutil.copy(connection.admin_directory / file_name, self.directory)
         self._issuer = connection.issuer
 
     def wait_randomly(self, minimum_seconds: float, maximum_seconds: float) -> bool:
