@@ -675,13 +675,18 @@ SCENARIOS = DEFAULT_SCENARIOS | {
     "old_disk_hard_case": replace(
         _UNARCHIVED, faults=[sequences.run_old_disk_hard_case], round_count=20, seconds=3600
     ),
-    "full_disk_cold_start": replace(
-        _UNARCHIVED,
-        is_isolated=True,
-        faults=[sequences.fill_disk_at_cold_start],
-        round_count=3,
-        seconds=300,
-    ),
+    **{
+        f"full_disk_cold_start.{name}": replace(
+            _UNARCHIVED,
+            is_isolated=True,
+            faults=[
+                functools.partial(unusable_voters.fill_disk_at_cold_start, keeps_vote=keeps_vote)
+            ],
+            round_count=3,
+            seconds=300,
+        )
+        for name, keeps_vote in (("killed", False), ("with_vote", True))
+    },
     # A lighter load than that of `memory`, to publish 100,000 versions sooner.
     "long_history": replace(
         _MEMORY,

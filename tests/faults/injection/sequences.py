@@ -5,14 +5,13 @@ import signal
 import time
 
 from tests.faults.injection.cluster import Cluster
-from tests.faults.injection.disk_faults import copy_live_disk, damage_file, keep_disk_full
+from tests.faults.injection.disk_faults import copy_live_disk, damage_file
 from tests.faults.injection.faults import Fault, crash_at_failpoint, restart_nodes
 from tests.faults.injection.node import Node
 
 # What etcd keeps of its log. A cold start never selects a member that lags by this much.
 RAFT_LAG_ENTRY_COUNT = 5000
 _RAFT_LAG_TIMEOUT_SECONDS = 240.0
-_WAL_FILE_BYTES = 64_000_000
 
 
 def run_old_disk_hard_case(cluster: Cluster) -> None:
@@ -117,40 +116,6 @@ def corrupt_etcd_at_cold_start(cluster: Cluster) -> None:
         damage_file(cluster, node, pattern)
 
     restart_nodes(cluster, "corrupt_etcd_at_cold_start", cluster.voters, damage_node)
-
-
-def fill_disk_at_cold_start(cluster: Cluster) -> None:
-    """A lagging voter has no space to catch up, so a cold start needs a member on a full disk.
-
-    A start discards the spool, and a failed one frees what etcd had preallocated. Either can be
-    enough for etcd, so both are freed before the disk fills, which leaves only the reserve.
-    """
-    lagging, full, healthy = cluster.shuffle_voters()
-    with cluster.record_fault("kill_node", lagging):
-        lagging.stop()
-        cluster.supervise_nodes(60, 60)
-        wait_for_raft_lag(cluster, lagging, healthy)
-        with cluster.record_fault("kill_two_nodes", full, healthy):
-            full.stop()
-            healthy.stop()
-    for node in (full, lagging):
-        node.release_reclaimable_space()
-    with keep_disk_full(cluster, full):
-        with keep_disk_full(cluster, lagging):
-            cluster.start_nodes()
-            cluster.wait_until_restored(healthy)
-        cluster.wait_until_restored(lagging, healthy)
-        require_publication(cluster)
-        # Without the reserve, the member can tear its log and be excluded as corrupt. The other two
-        # then publish, but from one unverified copy. A voter is ready only while its member runs.
-        if not any(cluster.operator.get_status(full.index) for _ in range(3)):
-            raise RuntimeError(f"node {full.index} is not ready after a cold start on a full disk")
-        # The member can also survive in space that its node frees, but not preallocate.
-        if (byte_count := full.get_preallocated_wal_bytes()) < _WAL_FILE_BYTES:
-            raise RuntimeError(
-                f"etcd on node {full.index} preallocated byte_count={byte_count} on a full disk, "
-                f"expected {_WAL_FILE_BYTES}"
-            )
 
 
 def require_publication(cluster: Cluster) -> None:

@@ -46,6 +46,7 @@ _Result = TypeVar("_Result")
 # entries up to that time, which can still arrive after the partition.
 _QUEUEING_SECONDS = 10.0
 _REPEATED_ENTRY_COUNT = 200
+_WAL_FILE_BYTES = 64_000_000
 _LOAD_TIMEOUT_SECONDS, _CALL_TIMEOUT_SECONDS = 600.0, 60.0
 
 
@@ -167,13 +168,10 @@ def start_without_reserve(
         copy_live_disk(cluster, other)
     kind = f"crash_at:{rejoin_failpoint}" if rejoin_failpoint else "kill_node"
     with cluster.record_fault(kind, third):
-        with block_etcd_ports(cluster, third) if keeps_vote else contextlib.nullcontext():
-            if not keeps_vote:
-                third.stop()
+        with _stop_member(cluster, third, keeps_vote=keeps_vote):
             cluster.supervise_nodes(3, 4)
             if not rejoin_failpoint:
                 wait_for_raft_lag(cluster, third, other)
-            third.stop()
         with cluster.record_fault("kill_two_nodes", full, other):
             other.stop()
             cluster.supervise_nodes(0.3, 0.3)  # If `full` is the leader, it gets the newest log.
@@ -200,6 +198,50 @@ def start_without_reserve(
             cluster.supervise_nodes(0.1, 0.1)
         cluster.wait_until_restored(third, other)
         require_publication(cluster)
+
+
+def fill_disk_at_cold_start(cluster: Cluster, *, keeps_vote: bool) -> None:
+    """A lagging voter has no space to catch up, so a cold start needs a member on a full disk.
+
+    A start discards the spool, and a failed one frees what etcd had preallocated. Either can be
+    enough for etcd, so both are freed before the disk fills, which leaves only the reserve.
+    """
+    lagging, full, healthy = cluster.shuffle_voters()
+    with cluster.record_fault("kill_node", lagging):
+        with _stop_member(cluster, lagging, keeps_vote=keeps_vote):
+            cluster.supervise_nodes(60, 60)
+            wait_for_raft_lag(cluster, lagging, healthy)
+        with cluster.record_fault("kill_two_nodes", full, healthy):
+            full.stop()
+            healthy.stop()
+    for node in (full, lagging):
+        node.release_reclaimable_space()
+    with keep_disk_full(cluster, full):
+        with keep_disk_full(cluster, lagging):
+            cluster.start_nodes()
+            cluster.wait_until_restored(healthy)
+        cluster.wait_until_restored(lagging, healthy)
+        require_publication(cluster)
+        # Without the reserve, the member can tear its log and be excluded as corrupt. The other two
+        # then publish, but from one unverified copy. A voter is ready only while its member runs.
+        if not any(cluster.operator.get_status(full.index) for _ in range(3)):
+            raise RuntimeError(f"node {full.index} is not ready after a cold start on a full disk")
+        # The member can also survive in space that its node frees, but not preallocate.
+        if (byte_count := full.get_preallocated_wal_bytes()) < _WAL_FILE_BYTES:
+            raise RuntimeError(
+                f"etcd on node {full.index} preallocated byte_count={byte_count} on a full disk, "
+                f"expected {_WAL_FILE_BYTES}"
+            )
+
+
+@contextlib.contextmanager
+def _stop_member(cluster: Cluster, node: Node, *, keeps_vote: bool) -> Iterator[None]:
+    """`node` receives no entry during the block, and is dead after it."""
+    if not keeps_vote:
+        node.stop()
+    with block_etcd_ports(cluster, node) if keeps_vote else contextlib.nullcontext():
+        yield
+        node.stop()
 
 
 @contextlib.contextmanager
