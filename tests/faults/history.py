@@ -71,7 +71,7 @@ class Report(msgspec.Struct, frozen=True, array_like=True, gc=False):
     served_loss: float
     candidate_loss: float | None
     sample_count: int
-    index: int = 0  # Among its trial's reports, if it has metrics; see `recording.metrics`.
+    index: int = 0  # Among those on its candidate's weights; see `recording.metrics`.
 
 
 class Response(msgspec.Struct, omit_defaults=True, repr_omit_defaults=True, gc=False):

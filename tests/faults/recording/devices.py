@@ -97,7 +97,7 @@ class Fleet:
         self._earlier_updates: list[Update] = []
         self.identities: set[Identity] = set()
         self._downloaded_digests: set[str] = set()
-        self._report_counts = Counter[int]()  # By trial.
+        self._report_counts = Counter[str | None]()  # By `candidate_digest`.
         self._metered_count, self._idle_metered_ids = 0, list[str]()
         self._behaviours = {
             self.upload_until_final: 80,
@@ -226,9 +226,10 @@ class Fleet:
             return None
         if features:
             await self._download_new_weights(request)
-        if (trial := request.response.validation_trial) is not None:
-            index = self._report_counts[trial] if self._workload.reports_metrics else None
-            self._report_counts[trial] += 1
+        if request.response.validation_trial is not None:
+            digest = request.response.candidate_digest
+            index = self._report_counts[digest] if self._workload.reports_metrics else None
+            self._report_counts[digest] += 1
             await validate_candidate(self._client, request, self._generator, index)
         return request.response.version
 
