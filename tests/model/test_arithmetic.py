@@ -27,6 +27,7 @@ EXPECTED_DIGEST = "d0d3c28cb165c6b8478e6c3a94d3110989322fea95d0759c98dccb7b37e31
 ENVIRONMENTS = [{}, {"OPENBLAS_NUM_THREADS": "2"}]
 if platform.machine() == "x86_64":
     ENVIRONMENTS += [
+        {"OPENBLAS_CORETYPE": None, "NPY_DISABLE_CPU_FEATURES": None},  # This CPU's own kernels.
         {"OPENBLAS_CORETYPE": "Nehalem"},
         {"OPENBLAS_CORETYPE": "Sandybridge", "NPY_DISABLE_CPU_FEATURES": "X86_V3 X86_V4"},
     ]
@@ -35,8 +36,9 @@ if platform.machine() == "x86_64":
 @pytest.mark.parametrize("environment", ENVIRONMENTS, ids=str)
 def test_results_have_the_same_bits_in_every_environment(environment):
     """The digest is pinned: if it changes, stored histories no longer replay."""
+    variables = {name: value for name, value in {**os.environ, **environment}.items() if value}
     output = subprocess.check_output(
-        [sys.executable, "-c", DIGEST_SCRIPT], env=os.environ | environment, text=True
+        [sys.executable, "-c", DIGEST_SCRIPT], env=variables, text=True
     )
     assert output.strip() == EXPECTED_DIGEST
 
