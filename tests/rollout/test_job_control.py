@@ -60,6 +60,27 @@ def test_excluded_devices_leave_the_versions_and_the_census_until_they_are_inclu
     )
 
 
+@pytest.mark.parametrize(
+    ("changes", "expected"),
+    [
+        ({"a": ("firmware=2",)}, [None, None]),
+        ({"b": ("firmware=1",)}, ["forbidden", "forbidden"]),
+        ({"c": ("firmware=1",)}, None),
+    ],
+)
+def test_label_change_voids_a_running_step_only_if_it_affects_an_update(changes, expected):
+    coordinator = MemoryCoordinator()
+    store_labels(coordinator, {"a": ("firmware=1",), "b": ("firmware=2",)})
+    change_settings(coordinator, "jobs.excluded=['firmware=1']")
+    coordinator.upload_updates(("a", 0, 1.0), ("b", 0, 1.0))
+    record = coordinator.prepare_publication()
+    store_labels(coordinator, changes)
+    assert coordinator.apply_record(record) == (expected is None)
+    if expected is not None:
+        coordinator.publish_version()
+        assert [coordinator.get_outcome(name, 0).get_reason() for name in "ab"] == expected
+
+
 def test_exclusion_of_a_region_is_no_outage(monkeypatch):
     """An outage of the same devices holds the served model; see tests/serving/test_outages.py."""
     publish_version, excluded = VirtualCoordinator.publish_version, ("region=minority",)

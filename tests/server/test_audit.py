@@ -2,12 +2,15 @@
 
 import asyncio
 import shutil
+from functools import partial
 
 import msgspec
 
+from fedpace.client.admin import AdminClient
+from fedpace.client.rollout import change_device_labels
 from fedpace.deployment.connection import load_connection
 from fedpace.deployment.sources import create_admin_client
-from fedpace.ledger.records import Attribution, PauseRecord
+from fedpace.ledger.records import Attribution, CredentialsRecord, PauseRecord
 from tests.support.installations import run_fedpace
 from tests.support.raw_device import send_request
 from tests.support.traffic import FAST_SETTINGS, call_admin, run_json, upload_and_resolve
@@ -91,3 +94,38 @@ def test_client_can_neither_forge_nor_avoid_an_entry(start_cluster, tmp_path):
         ("pause", "Uploads were paused"),
         ("history", "stored data"),
     ]
+
+
+def test_change_whose_response_was_lost_has_one_entry_and_one_event(start_cluster, monkeypatch):
+    cluster = start_cluster(settings=FAST_SETTINGS)
+    commit_record, repeated = AdminClient.commit_record, set()
+
+    async def commit_twice(client, record):
+        if type(record) not in repeated:
+            repeated.add(type(record))
+            await commit_record(client, record)
+        return await commit_record(client, record)
+
+    monkeypatch.setattr(AdminClient, "commit_record", commit_twice)
+    for labels in [("region=north",), ("region=south",)]:
+        call_admin(cluster.connection, partial(change_device_labels, changes={"meter": labels}))
+    record = CredentialsRecord(minimum_generations={"device:meter": 1})
+    call_admin(cluster.connection, lambda client: client.commit_record(record))
+    expected = ["labels", "labels", "credentials"]
+    assert [action for action, _ in list_entries(cluster.directory)] == [*expected, "history"]
+    kinds = [event["kind"] for event in run_json("events", cluster.directory)]
+    assert sorted(kind for kind in kinds if kind in expected) == sorted(expected)
+
+
+def test_personal_token_beside_the_root_key_stays_until_it_is_revoked(start_cluster):
+    directory = start_cluster(settings=FAST_SETTINGS).directory
+    token = run_fedpace("token", directory, "alice", "--role", "administrator").stdout
+    (directory / "admin" / "admin.token").write_text(token)
+    run_fedpace("revoke", directory, "meter", "--yes")
+    run_fedpace("pause", directory, "--yes")
+    run_fedpace("revoke", directory, "alice", "--role", "administrator", "--yes")
+    run_fedpace("resume", directory)
+    entries = [
+        entry for entry in run_json("audit", directory) if "loads were" in entry["description"]
+    ]
+    assert [entry["actor"] for entry in entries] == ["administrator:default", "administrator:alice"]

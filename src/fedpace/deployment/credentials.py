@@ -95,14 +95,20 @@ class TokenIssuer:
             write_private_file(self._directory / TOKEN_STATE_NAME, content)
 
     def save_token_file(self, role: Role, generation: int) -> None:
-        """A higher generation in the file stays: another command is about to commit it."""
-        path = self._directory / TOKEN_FILE_NAMES[role]
+        """Reissue the file's personal token, or write the default one if that was revoked.
+
+        A higher generation in the file stays: another command is about to commit it.
+        """
+        path, name = self._directory / TOKEN_FILE_NAMES[role], DEFAULT_NAME
         with self._lock:
             with suppress(FileNotFoundError, UnicodeError):
                 claims = verify_token(self.root_secret, path.read_text("ascii").strip())
-                if claims is not None and (claims.role, claims.name) == (role, DEFAULT_NAME):
-                    generation = max(generation, claims.generation)
-            write_private_file(path, f"{self.issue_token(role, DEFAULT_NAME, generation)}\n")
+                if claims is not None and claims.role == role:
+                    if claims.name == DEFAULT_NAME:
+                        generation = max(generation, claims.generation)
+                    elif claims.generation >= self.get_generation(role, claims.name):
+                        name, generation = claims.name, claims.generation
+            write_private_file(path, f"{self.issue_token(role, name, generation)}\n")
 
     def _read_state(self) -> CredentialsRecord:
         path = self._directory / TOKEN_STATE_NAME

@@ -57,7 +57,7 @@ def apply_record(state: LedgerState, sequence: int, record: Record) -> bool:
         add_updates(state, record, get_rules(metadata))
         return True
     previous_settings = metadata.settings
-    is_event = get_rules(metadata).is_event(metadata, record)
+    is_event = get_rules(metadata).is_event(state, record)
     is_valid = _apply_other_record(state, record)
     if is_valid and is_event and metadata.timeline is not None:
         timeline.observe_record(metadata, metadata.timeline, record, previous_settings)
@@ -201,10 +201,13 @@ def _apply_publication(state: LedgerState, record: records.PublicationRecord) ->
         return False
     rows, outcomes = updates.copy_rows(numbers), resolutions["outcome"]
     is_stale = metadata.version - rows["base_version"] > metadata.settings.max_staleness
+    # Labels can change during a step. One that affects none of its updates does not void it.
+    is_excluded = exclusion.find_excluded_updates(state, rows) & ~is_stale
     if (
         np.any(rows["outcome"] != Outcome.PENDING)
         or np.any(outcomes == Outcome.PENDING)
         or np.any(is_stale != (outcomes == Outcome.TOO_STALE))
+        or np.any(is_excluded != (outcomes == Outcome.FORBIDDEN))
     ):
         return False
     _publish_version(state, record.entry, numbers, resolutions)

@@ -12,6 +12,7 @@ import msgspec
 from fedpace.ledger import census_updates, records
 from fedpace.ledger.clock import get_reading_interval
 from fedpace.ledger.records import ClockRecord, Extent, Record, VersionEntry
+from fedpace.ledger.repetitions import is_repetition
 from fedpace.ledger.rounding_trial import RoundingLimit, record_reports
 from fedpace.ledger.rows import Rows
 from fedpace.ledger.settings import Settings
@@ -39,14 +40,9 @@ class Rules:
         """A node that lags the ledger may have checked an update against an earlier setting."""
         return metadata.settings.max_update_norm
 
-    def is_event(self, metadata: Metadata, record: Record) -> bool:
-        """Return whether the timeline observes `record`, given the state before it.
-
-        A command that changes nothing logs a pause record, to void the delayed ones before it.
-        """
-        return not (
-            isinstance(record, records.PauseRecord) and record.is_paused == metadata.is_paused
-        )
+    def is_event(self, state: LedgerState, record: Record) -> bool:
+        """Return whether the timeline observes `record`, given the state before it."""
+        return not is_repetition(state, record)
 
     def count_versions_after(self, metadata: Metadata, version: int) -> int:
         if metadata.timeline is None:

@@ -130,7 +130,7 @@ class Format2Rules(Format3Rules):
     def get_max_update_norm(self, metadata: Metadata) -> float:
         return math.inf
 
-    def is_event(self, metadata: Metadata, record: Record) -> bool:
+    def is_event(self, state: LedgerState, record: Record) -> bool:
         return True
 
     def count_versions_after(self, metadata: Metadata, version: int) -> int:

@@ -90,6 +90,18 @@ def validate_label_record(state: LedgerState, record: LabelRecord) -> None:
     _plan_changes(state, record)
 
 
+def has_changes(state: LedgerState, record: LabelRecord) -> bool:
+    try:
+        plan = _plan_changes(state, record)
+    except InputError:
+        return False
+    previous_indexes = np.concatenate([item.previous["set_index"] for item in plan.shard_changes])
+    # A new label set can take the index of the one that it replaces.
+    return plan.catalog.label_sets != state.metadata.labels.label_sets or not np.array_equal(
+        previous_indexes, plan.set_indexes
+    )
+
+
 def apply_label_record(state: LedgerState, record: LabelRecord) -> bool:
     if record.revision != state.metadata.labels.revision:
         return False

@@ -6,6 +6,7 @@ import msgspec
 
 from fedpace.ledger import records
 from fedpace.ledger.records import Record
+from fedpace.ledger.repetitions import is_repetition
 from fedpace.ledger.state import Metadata
 from fedpace.ledger.timeline.events import describe_record
 from fedpace.protocol.tokens import REVOCATION_PREFIX
@@ -29,10 +30,7 @@ class AuditLog:
     async def commit_change(self, actor: str, record: Record) -> bool:
         """Return whether `record` was valid. The history keeps the actor exactly if it was."""
         metadata, attribution = self._replica.state.metadata, None
-        is_unchanged = (
-            isinstance(record, records.PauseRecord) and record.is_paused == metadata.is_paused
-        )
-        if self._is_enabled() and not is_unchanged:
+        if self._is_enabled() and not is_repetition(self._replica.state, record):
             attribution = self._attribute_action(actor, *_describe_change(metadata, record))
         # This also discards an attribution that the request's body had.
         record = msgspec.structs.replace(record, attribution=attribution)
