@@ -78,3 +78,7 @@ python -m benchmarks.thresholds correlated 23 --set duration_seconds=36000 \
 | `correlated`, 22 | 20,000 | `fedbuff` | 8 | 5 | 1 | 0.83 to 1.22% | 27,673 |
 
 `fedbuff` had a buffer of 100. The first version was served after 1.5 to 2.8 hours. Recall was under 2%, so these runs test the rate and not the detector.
+
+## The tutorial's detector
+
+The built-in tasks could not show a useful detector, so the tutorial has its own: 300 meters with 64 rows each, on three real nodes. Recall at 1% went from 0.15% to 100%. The first two runs gave 1.13% and **0.68%** false alarms on 200 held-out households. The second is just outside the target, but alarms cluster in a few households, so 200 do not measure the rate to that precision. The tutorial now measures 4,000, and its test, which no seed fixes, allows 0.5 to 2%.
