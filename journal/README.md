@@ -38,6 +38,7 @@ Each file records one design decision: the problem, every option with its number
 - [Ledger state, receipts and seals](ledger-state.md)
 - [Ledger time and wall time](elapsed-and-wall-time.md)
 - [Levers toward four times the speed of FedBuff](optimizer-levers.md)
+- [Local Adam](local-adam.md)
 - [Making ingest fast](ingest-performance.md)
 - [Members that differ with valid checksums](etcd-divergence.md)
 - [Memory that does not grow with the seals](seal-pages.md)

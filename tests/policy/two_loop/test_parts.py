@@ -201,6 +201,17 @@ def test_only_normalized_updates_get_smaller_steps():
     assert_allclose(list(map(kurtosis.compute_step_share, values)), [1 / 3, 1, 1], rtol=0.05)
 
 
+def test_only_normalized_updates_count_as_signs():
+    assert list(map(kurtosis.compute_sign_share, (1, 2, 2.5, 3, 6))) == [1, 1, 0.5, 0, 0]
+    assert kurtosis.compute_step_share(1, noise_share=0) == 1
+
+
+def test_sign_decay_is_shorter_than_the_step_and_spares_a_block_without_growth():
+    scales = np.array([0.5, 1, 2, 1000])
+    shares = np.array([decay.compute_sign_decay_share(0.1, 1, scale, 1) for scale in scales])
+    assert_allclose(shares * scales, [0, 0, 0.03, 0.06], rtol=0.01)
+
+
 def test_weight_decay_and_rounding_errors_are_no_training():
     values, noise = draw_normal(4, 50), draw_normal(50, seed=1)
     update = np.array([0 * noise, -1e-4 * values[1], 1e-8 * noise, 1e-5 * noise])

@@ -18,6 +18,8 @@ from fedpace.policy.two_loop.plan import HeaderState
 from fedpace.policy.two_loop.preconditioner import BlockView, Preconditioner
 
 _RADIUS = 9.0
+# Signs do not shrink near the optimum, so the radius falls with the root of a lower update count.
+_MIN_SIGN_COUNT = 100.0
 _TRANSPORT_RATIO = 2.5  # Of the fitted curvature.
 _PLAIN_SHARE = 0.25  # Of the updates in the recent window.
 # The radius is 0 up to this many devices, which soon overfit, and whole at twice as many.
@@ -66,8 +68,10 @@ def compute_movement(
     noise_share = min(
         1.0, step.compute_noise_ratio(updates, spectra, loops.compute_recent_variance())
     )
-    step_share = kurtosis.compute_step_share(preconditioner.update_kurtosis)
-    radius = step_share * step_share * compute_radius(header, learning_rate)
+    step_share = kurtosis.compute_step_share(preconditioner.update_kurtosis, noise_share)
+    sign_share = kurtosis.compute_sign_share(preconditioner.update_kurtosis)
+    radius = compute_radius(header, learning_rate)
+    radius /= math.sqrt(max(1.0, sign_share * _MIN_SIGN_COUNT * loops.recent_square_mass))
     multiplier = step_share * _PLAIN_SHARE * header.recent.mass
     min_variance = _MIN_UPDATE_SHARE * _MIN_UPDATE_SHARE * max(x.mean_variance for x in spectra)
     for view, spectrum, correction, update in zip(
@@ -77,13 +81,16 @@ def compute_movement(
         deviations = step.remove_offsets(average[view.indexes])
         scale = step.compute_scale(deviations)
         update += step.transport_correction(correction, offset, spectrum, slow_gain)
-        block_radius = radius * scale * min(1.0, spectrum.mean_variance / min_variance)
-        total = step.compute_step(update, spectrum, gain, block_radius)
+        is_matrix = min(deviations.shape) > 1
+        block_radius = radius * (scale - sign_share * max(0.0, scale - view.initial_scale))
+        block_radius *= min(1.0, spectrum.mean_variance / min_variance)
+        block_radius *= 1.0 if is_matrix else step_share * step_share
+        total = step.compute_step(update, spectrum, gain, block_radius, sign_share)
         total *= compute_warm_up_share(header)
-        decay_share = 0.0
-        if not view.is_small and min(deviations.shape) > 1:
-            length = step.compute_root_mean_square(total)
-            decay_share = decay.compute_decay_share(length, noise_share, scale, view.initial_scale)
+        growth = step.compute_root_mean_square(total), noise_share, scale, view.initial_scale
+        decay_share = sign_share * decay.compute_sign_decay_share(*growth)
+        if is_matrix and not view.is_small:
+            decay_share += (1 - sign_share) * decay.compute_decay_share(*growth)
         total += step.compute_plain_step(update, spectrum, gain, max(1.0, multiplier))
         total = covariance.restore_values(view.factors, total)
         movement[view.indexes] = total - decay_share * deviations

@@ -100,9 +100,12 @@ def compute_plain_step(
 
 
 def compute_step(
-    update: Float64Array, spectrum: Spectrum, gain: float, radius: float
+    update: Float64Array, spectrum: Spectrum, gain: float, radius: float, sign_share: float = 0.0
 ) -> Float64Array:
-    """Return `update` whitened, orthogonalized and scaled to `radius`, less where it is stiff."""
+    """Return `update` whitened, orthogonalized and scaled to `radius`, less where it is stiff.
+
+    Signs have a flatter spectrum than their gradients, so `sign_share` adds to the whitening.
+    """
     direction = update / spectrum.whitening
     if not (radius and (size := compute_root_mean_square(direction))):
         return np.zeros_like(update)
@@ -110,6 +113,8 @@ def compute_step(
     length = compute_root_mean_square(direction * damping) * radius / size
     roots = np.sqrt(damping)
     direction = orthogonalize_matrix(direction * roots) * roots
+    if sign_share:
+        direction /= 1 + sign_share * (np.sqrt(spectrum.whitening) - 1)
     return np.asarray(direction * (length / compute_root_mean_square(direction)))
 
 
