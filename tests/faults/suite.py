@@ -499,6 +499,7 @@ DEFAULT_SCENARIOS = {
     "voters.restart": _run_once(_LOSING_VOTERS, voter_faults.restart_beside_dead_voter),
     "voters.one_old_disk": _return_former_voters(old_disk_count=1, is_cut_off=True),
     "voters.two_old_disks": _return_former_voters(old_disk_count=2, is_cut_off=False),
+    "cut_off_old_disks": _return_former_voters(old_disk_count=2, is_cut_off=True),
     **{
         f"voters.flapping_{name}": replace(
             _run_once(
@@ -507,7 +508,11 @@ DEFAULT_SCENARIOS = {
             ),
             node_count=node_count,
         )
-        for name, is_whole_node, node_count in (("node", True, 3), ("link", False, 5))
+        for name, is_whole_node, node_count in (
+            ("node", True, 3),
+            ("node_with_spare", True, 4),
+            ("link", False, 5),
+        )
     },
     "successive_losses": replace(
         _run_once(_LOSING_NODES, domain_faults.lose_nodes_in_turn), node_count=7
@@ -670,8 +675,6 @@ DEFAULT_SCENARIOS = {
     ),
 }
 SCENARIOS = DEFAULT_SCENARIOS | {
-    # Two old disks at once exceed the guarantees, and here no node can reveal them.
-    "cut_off_old_disks": _return_former_voters(old_disk_count=2, is_cut_off=True),
     "old_disk_hard_case": replace(
         _UNARCHIVED, faults=[sequences.run_old_disk_hard_case], round_count=20, seconds=3600
     ),

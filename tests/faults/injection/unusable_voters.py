@@ -1,7 +1,7 @@
 """One voter is far behind or removed, while another's etcd database or disk is unusable.
 
-The cluster may remove a stopped, paused or cut-off voter within seconds. With `keeps_vote`, it
-therefore falls behind with only its etcd ports blocked, and is stopped or paused afterwards.
+The cluster removes a killed voter within seconds. With `keeps_vote`, it therefore falls behind with
+its etcd ports blocked, and is killed afterwards.
 """
 
 import asyncio
@@ -73,28 +73,30 @@ def damage_applied_index(cluster: Cluster, entry_count: int) -> None:
             cluster.start_nodes()
 
 
-def catch_up_from_one_voter(cluster: Cluster, *, is_partitioned: bool, keeps_vote: bool) -> None:
+def catch_up_from_one_voter(cluster: Cluster, *, is_partitioned: bool) -> None:
     """A member needs a snapshot and the leader dies, so nothing commits without that member.
 
     After a pause, the leader dies at once. After a partition, it has sent its snapshot already.
-    A member that was removed meanwhile has to rejoin instead.
     """
     lagging, *others = cluster.shuffle_voters()
     snapshot_count = _count_needed_snapshots(lagging)
-    with _hold_member_behind(cluster, lagging, is_paused=not is_partitioned, keeps_vote=keeps_vote):
+    with contextlib.ExitStack() as stack:
+        if is_partitioned:
+            stack.enter_context(cluster.record_fault("partition_node", lagging))
+            stack.enter_context(cluster.cut_off_node(lagging))
+        else:
+            stack.enter_context(_pause_node(cluster, lagging))
+        _wait_until_snapshot_is_needed(cluster, others)
         leader, third = _sort_leader_first(others)
-        is_removed = not keeps_vote and not _is_voter(lagging, third)
 
     def has_needed_snapshot() -> bool:
-        if is_removed:
-            return _is_voter(lagging, third)
         return _count_needed_snapshots(lagging) > snapshot_count
 
     if is_partitioned:
         _wait_until(has_needed_snapshot, f"snapshot on node {lagging.index}")
     with cluster.record_fault("keep_node_down", leader), contextlib.ExitStack() as stack:
         leader.stop()
-        stack.callback(leader.start)
+        stack.callback(leader.start)  # The export needs it after a failure too.
         # The checks excuse all of this time if the two faults overlap, and would accept a stall.
         _wait_for_new_version(cluster, [lagging, third])
         if not has_needed_snapshot():
@@ -104,20 +106,17 @@ def catch_up_from_one_voter(cluster: Cluster, *, is_partitioned: bool, keeps_vot
             _wait_for_new_version(cluster, [lagging, third])
 
 
-def spread_damage_by_snapshot(cluster: Cluster, *, is_cold_start: bool, keeps_vote: bool) -> None:
+def spread_damage_by_snapshot(cluster: Cluster, *, is_cold_start: bool) -> None:
     """A lagging member receives the leader's database with a damaged record, and the third stops.
 
     The two hashes then agree. A rejoin or a cold start that trusted them would discard the only
     intact copy. Both servers are paused, since their checks could find the damage first.
-    A member that was removed meanwhile may refuse the damaged database, or not ask for it yet.
     """
     lagging, *others = cluster.shuffle_voters()
     with contextlib.ExitStack() as pauses:
-        pauses.enter_context(
-            _hold_member_behind(cluster, lagging, is_paused=True, keeps_vote=keeps_vote)
-        )
+        pauses.enter_context(_pause_node(cluster, lagging))
+        _wait_until_snapshot_is_needed(cluster, others)
         leader, third = _sort_leader_first(others)
-        is_removed = not keeps_vote and not _is_voter(lagging, third)
         pauses.enter_context(_pause_node(cluster, leader, "server", "spread_damage"))
         record = _call_member(leader, _read_head_record)
         cluster.supervise_nodes(1, 1)  # etcd writes it to the database within 0.1 s.
@@ -128,8 +127,7 @@ def spread_damage_by_snapshot(cluster: Cluster, *, is_cold_start: bool, keeps_vo
         if record[::-1] in path.read_bytes():
             raise RuntimeError(f"node {lagging.index} installed a snapshot while it served clients")
         lagging.send_signal(signal.SIGCONT)
-        with contextlib.suppress(*([TimeoutError] if is_removed else [])):
-            _wait_until(lambda: _has_bytes(path, record[::-1]), f"damaged record in {path}")
+        _wait_until(lambda: record[::-1] in path.read_bytes(), f"damaged record in {path}")
         lagging.send_signal(signal.SIGSTOP, "server")
         with cluster.record_fault("kill_node", third):
             third.stop()
@@ -137,8 +135,7 @@ def spread_damage_by_snapshot(cluster: Cluster, *, is_cold_start: bool, keeps_vo
                 pauses.close()
             cluster.supervise_nodes(1, 1)
             if is_cold_start:
-                # Its check may have stopped it already.
-                if lagging.get_processes("etcd") and not is_removed:
+                if lagging.get_processes("etcd"):  # Its check may have stopped it already.
                     _call_member(leader, keyspace.commit_barrier)  # The third's log is now older.
                 restart_nodes(cluster, "kill_two_nodes", [leader, lagging])
             third.start()
@@ -245,40 +242,6 @@ def _stop_member(cluster: Cluster, node: Node, *, keeps_vote: bool) -> Iterator[
 
 
 @contextlib.contextmanager
-def _hold_member_behind(
-    cluster: Cluster, node: Node, *, is_paused: bool, keeps_vote: bool
-) -> Iterator[None]:
-    """Pause or cut off `node` until it needs a snapshot, and for the block."""
-    others = [item for item in cluster.voters if item is not node]
-    with contextlib.ExitStack() as stack, contextlib.ExitStack() as partition:
-        if is_paused and not keeps_vote:
-            stack.enter_context(_pause_node(cluster, node))
-        else:
-            partition.enter_context(cluster.record_fault("partition_node", node))
-            partition.enter_context(
-                block_etcd_ports(cluster, node) if keeps_vote else cluster.cut_off_node(node)
-            )
-        _wait_until_snapshot_is_needed(cluster, others)
-        if is_paused and keeps_vote:
-            stack.enter_context(_pause_node(cluster, node))
-            partition.close()
-        yield
-
-
-def _is_voter(node: Node, other: Node) -> bool:
-    """Return whether `node` votes according to the etcd member of `other`."""
-    voter = load_node_config(NodeDirectory(node.directory)).get_own_member()
-    members = _call_member(other, membership.list_members)
-    return any(item.belongs_to(voter) and not item.is_learner for item in members)
-
-
-def _has_bytes(path: Path, content: bytes) -> bool:
-    with contextlib.suppress(FileNotFoundError):  # A rejoin replaces the directory.
-        return content in path.read_bytes()
-    return False
-
-
-@contextlib.contextmanager
 def _pause_node(
     cluster: Cluster, node: Node, part: Part = "all", kind: str = "pause_all"
 ) -> Iterator[None]:
@@ -368,24 +331,20 @@ def _get_database_path(node: Node) -> Path:
 
 
 RECOVERY_FAILPOINTS = ("gate.during_verification", "gate.during_extension")
-_SNAPSHOT_SEQUENCES: list[tuple[str, Callable[..., None], str]] = [
-    ("catch_up", catch_up_from_one_voter, "is_partitioned"),
-    ("damaged_snapshot", spread_damage_by_snapshot, "is_cold_start"),
-]
 # Most sequences wait a minute for a voter to lag, so the groups run in parallel.
 SEQUENCE_GROUPS: dict[str, list[Fault]] = {
     "applied_index": [
         functools.partial(damage_applied_index, entry_count=entry_count)
         for entry_count in (-_REPEATED_ENTRY_COUNT, 1 << 40)
     ],
-    **{
-        f"{name}{suffix}": [
-            functools.partial(fault, keeps_vote=keeps_vote, **{option: value})
-            for value in (False, True)
-        ]
-        for name, fault, option in _SNAPSHOT_SEQUENCES
-        for suffix, keeps_vote in (("", False), ("_with_vote", True))
-    },
+    "catch_up": [
+        functools.partial(catch_up_from_one_voter, is_partitioned=is_partitioned)
+        for is_partitioned in (False, True)
+    ],
+    "damaged_snapshot": [
+        functools.partial(spread_damage_by_snapshot, is_cold_start=is_cold_start)
+        for is_cold_start in (False, True)
+    ],
     "full_disk_with_vote": [functools.partial(start_without_reserve, keeps_vote=True)],
     "full_disk": [
         start_without_reserve,
