@@ -271,6 +271,9 @@ class LedgerRecord(msgspec.Struct, gc=False):
     is_pinned: bool = False
     cause: str = ""  # Why the publisher changed a channel.
     attribution: AuditEntry | None = None
+    # The content of a label record, and of a revocation.
+    rows: str = ""
+    minimum_generations: dict[str, int] = {}
     candidate_loss: float | None = None
     # The record's own position. `sequence` is that of the seal which it refers to.
     log_sequence: int = 0

@@ -478,6 +478,14 @@ def test_rejections_by_job_control_need_their_cause(change: Change) -> None:
     assert "reason is false" in "".join(CHECKS[12](Evidence(history)).violations)
 
 
+@pytest.mark.parametrize("rows", ["same", "other"])
+def test_only_a_repeated_record_needs_no_audit_entry(rows: str) -> None:
+    history = HISTORY_VARIANTS[41]()
+    history.records[8].rows = "same"
+    history.records.append(LedgerRecord("label", rows=rows))
+    assert (not CHECKS[41](Evidence(history)).violations) == (rows == "same")
+
+
 def test_every_guarantee_has_a_doctored_history() -> None:
     assert {number for number, _, _ in DOCTORED_HISTORIES} == set(CHECKS)
 

@@ -31,8 +31,13 @@ def check_audit(evidence: Evidence) -> Verdict:
     for entry in evidence.run.audit_entries:
         if entry.action != "history":  # The harness's own export and audit.
             entries[entry.actor].append(entry)
+    last_contents: dict[str, object] = {}
     for record in evidence.history.records:
-        if record.type in _ADMINISTRATIVE_TYPES and not record.cause:
+        # A client repeats a record whose response was lost, and that changes nothing.
+        content = record.rows or record.minimum_generations
+        is_repeated = content and content == last_contents.get(record.type)
+        last_contents[record.type] = content
+        if record.type in _ADMINISTRATIVE_TYPES and not (record.cause or is_repeated):
             verdict.require(
                 record.attribution
                 and record.attribution in entries.get(record.attribution.actor, []),
