@@ -8,12 +8,15 @@
 | +7% on `appliance-outage`, and +21% with probes | Fixed for declared cohorts | `tests/serving/test_outage_start.py` |
 | The same outage without cohorts | Two fixes failed | Below |
 | Outage of a region of a few devices | Two fixes failed | Below, and [the census](census.md#small-regions) |
+| +37% with a wrong weight decay and no losses | Fixed in 39 of 40 seeds | `test_smaller_gain_of_the_others_counts_only_if_losses_can_refute_it` |
 | Local Adam without losses | Undecidable | `test_signs_of_gradients_without_losses_cannot_decide` |
 | Batch normalization, without losses in evaluation mode | Undecidable | `test_losses_in_training_mode_cannot_decide_for_both_kinds_of_firmware` |
 | A regression on a few devices or rare rows | Undecidable | `test_devices_beyond_the_report_budget_cannot_decide` |
 | A minority's wrong data, or its gain at the cost of most devices | Undecidable | `test_no_model_suits_both_a_valid_minority_and_a_faulty_one`, `test_validation_cannot_tell_a_minority_with_wrong_targets_from_a_valid_one`, and [the failed fixes](bugs/minority-with-wrong-data.md) |
 | Overfitting without validation, and a fleet of a few devices | Undecidable | `test_no_model_suits_both_the_training_rows_and_other_data` |
 | `training_stalled` on a daily cycle's first day | Undecidable | `test_first_half_day_cannot_tell_a_daily_cycle_from_a_fault` |
+
+Rises of 6 to 7% on four other large-fleet tasks did not recur: with two seeds each, the highest peak was 1.048, under local Adam without losses. Two of those tasks ran before these changes, and two after.
 
 The recorded figures depend on the BLAS kernel. On Haswell's, the unchanged gate peaked at 1.02 on `gated-mostly_slow` and at 1.00 on `appliance-outage`. Both causes were found by logging each trial beside the true losses of its two models.
 
@@ -51,6 +54,22 @@ Now nothing is accepted while a cohort has missed four expected requests, for up
 | The validators' served loss falls without an acceptance (a CUSUM of rank tests) | At the threshold 2: never, and once the loss had risen 16%, 4% and 0%. At 3, in one of four runs | At 2: six alarms in one of two runs of `gated`, and two before the outages |
 
 Neither is early enough. In one run, the first trial that lacked the region accepted +16%.
+
+## Faulty firmware without losses
+
+On `hazard-3` with a wrong weight decay, 7 of 15 seeds rose by 10 to 80%; the test's one seed had hidden that. The faulty fifth's slopes were about -1, and the others' were -0.05 ± 0.013 for a true change of +22%. So the valid devices' slopes were biased too. The rule that they must not lose was met.
+
+Without losses, the others' gain now counts only if it is at least 70% of the mean's. Their indifference still suffices, for a valid minority with its own values. The rule was written after reading that seed's trials, so `hazard-3` is no held-out evidence for it.
+
+| Runs | Before | After |
+|---|---|---|
+| `hazard-3`, seeds 11 to 25: peaks above 1.05 | 7 | 0 |
+| Seeds 26 to 31 | Not run | 1, at 1.14. That trial was not found contested |
+| Seeds 11 to 50, after the policy's change for local Adam | Not run | 1, at 1.10, for the same reason |
+| 31 development cases with that fault: peaks above 1.05 | 0 | 0 |
+| Their final losses | | `normalized-2` 30% higher, `density-1` 11%, the others at most 1.1% |
+
+The last two rows used a share of 75%; five of the six cases that changed were repeated with 70%, with the same result.
 
 ## A region of a few devices
 

@@ -57,6 +57,16 @@ def test_cluster_of_a_valid_minority_is_not_contested(options):
     assert not estimate_arm_slopes(create_arms(**options)).is_contested
 
 
+@pytest.mark.parametrize("others_slope", [-0.05, -0.2])
+@pytest.mark.parametrize(("cluster_loss", "has_gain"), [(None, False), (1.0, True)])
+def test_smaller_gain_of_the_others_counts_only_if_losses_can_refute_it(
+    others_slope, cluster_loss, has_gain
+):
+    slopes = estimate_arm_slopes(create_arms(others_slope=others_slope, cluster_loss=cluster_loss))
+    assert slopes.is_contested
+    assert (slopes.typical.get_upper_bound(2.0) < 0) == has_gain
+
+
 class SignFleet(ProbedFleet):
     """Every job moves the first value up by the same step, also beyond its optimum of 1."""
 

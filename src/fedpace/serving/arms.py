@@ -10,6 +10,7 @@ from collections.abc import Sequence
 
 from fedpace.serving.estimates import (
     ArmValue,
+    Mean,
     SlopeChange,
     compute_quantile,
     estimate_arm_losses,
@@ -20,7 +21,9 @@ from fedpace.serving.state import CANDIDATE_ARM, SERVED_ARM
 
 # That quantile of the distance of two normal values is 0.55 deviations, so the ratio gives 5.
 _PAIR_OFFSETS, _CLOSE_PAIR_SHARE, _CLUSTER_DISTANCE_RATIO = (1, 2, 3, 4), 0.3, 9.0
-_MAX_REST_GAIN_SHARE = 0.5  # If the others have more of the mean's gain, the cluster is harmless.
+_MAX_REST_GAIN_SHARE = 0.7  # If the others have more of the mean's gain, the cluster is harmless.
+# If this bound on the others' gain is below that share of the mean's, they are indifferent.
+_INDIFFERENT_NORMAL_VALUE, _INDIFFERENT_GAIN_SHARE = 3.0, 0.05
 # Of a valid cluster's median loss or norm to that of the others.
 _VALID_RATIO, _MIN_CLUSTER_COUNT = 3.0, 2
 _NORM_NORMAL_VALUE = 2.2
@@ -55,7 +58,20 @@ def estimate_arm_slopes(arms: Sequence[Sequence[Response]]) -> SlopeChange | Non
         or (_is_much_larger(*norms) and have_norms_fallen(arms))
     ):
         return slopes
-    return slopes._replace(typical=rest.mean, is_contested=True)
+    has_losses = 2 * sum(map(len, losses)) >= sum(map(len, groups))
+    typical = rest.mean if has_losses else _discount_gain(rest.mean, slopes.mean)
+    return slopes._replace(typical=typical, is_contested=True)
+
+
+def _discount_gain(rest: Mean, mean: Mean) -> Mean:
+    """Count a gain of the devices outside a suspect cluster as error, unless it is negligible.
+
+    Local training biases their slopes along the cluster's steady error, which only losses can show.
+    """
+    if rest.get_lower_bound(_INDIFFERENT_NORMAL_VALUE) > _INDIFFERENT_GAIN_SHARE * mean.value:
+        return rest
+    gain = max(0.0, -rest.value)
+    return Mean(rest.value + gain, rest.standard_error + gain, rest.sample_size)
 
 
 def have_norms_fallen(arms: Sequence[Sequence[Response]], share: float = 0.0) -> bool:
