@@ -91,3 +91,32 @@ async def test_large_share_is_hedged_at_the_rate_of_a_finished_call():
     # At the minimum rate, the hedge would start after 14 hours.
     result = run_scheduler(sum_on_node, [("first", "second")] * 2, segment_bytes=10**12)
     assert await asyncio.wait_for(result, 60) == (3, set())
+
+
+@pytest.mark.parametrize(
+    ("local_name", "segment_count", "expected_holders"),
+    [("third", 8, {"third"}), ("other", 8, {"first"}), ("third", 40, set(HOLDERS))],
+)
+async def test_peer_returns_large_totals_only_if_that_saves_as_many_bytes(
+    local_name, segment_count, expected_holders
+):
+    """With 5 million values, an update has 20 MB, and the default policy's totals have 240 MB."""
+
+    async def sum_on_node(holder, tasks, _):
+        holders.add(holder)
+        return np.int64(0), []
+
+    class Totals:
+        nbytes, shape = 240_000_000, ()
+
+        def __iadd__(self, _):
+            return self
+
+    tasks = [
+        SegmentTask(index, Extent("payload", index, 20_000_000, 0, HOLDERS), [], [], [], [])
+        for index in range(segment_count)
+    ]
+    holders = set()
+    scheduler = SumScheduler(lambda extent: list(extent.holders), sum_on_node, local_name)
+    assert not await scheduler.add_totals(tasks, Totals())
+    assert holders == expected_holders

@@ -29,6 +29,8 @@ _FASTEST_RATE_FRACTION = 0.25
 _LATE_CALL_SECONDS = 4.0
 # For this long, a holder that lost to a hedge gets only segments with no other holder left to try.
 _SLOW_HOLDER_SECONDS = 30.0
+# Totals of up to this size return within about the latency of a call.
+_FREE_TOTALS_BYTES = 8 << 20
 
 # Takes a holder, its share and a timeout in seconds. Returns None if the holder failed.
 SumFunction = Callable[[str, list[SegmentTask], float], Coroutine[Any, Any, SumResult | None]]
@@ -55,15 +57,21 @@ _Calls = dict[asyncio.Task[SumResult | None], _Call]
 
 class SumScheduler:
     def __init__(
-        self, list_reachable_holders: Callable[[Extent], list[str]], sum_on_node: SumFunction
+        self,
+        list_reachable_holders: Callable[[Extent], list[str]],
+        sum_on_node: SumFunction,
+        local_name: str | None = None,
     ) -> None:
         self._list_reachable_holders, self._sum_on_node = list_reachable_holders, sum_on_node
+        self._local_name = local_name
         self._recent_seconds = deque([0.0], _RECENT_CALL_COUNT)
         self._slow_end_times: defaultdict[str, float] = defaultdict(float)  # By holder.
 
-    def plan_shares(self, tasks: list[SegmentTask]) -> dict[str, list[SegmentTask]]:
+    def plan_shares(
+        self, tasks: list[SegmentTask], totals_bytes: int = 0
+    ) -> dict[str, list[SegmentTask]]:
         """Return the shares that `add_totals` would try first, by holder."""
-        return self._assign_tasks(tasks, defaultdict(set))
+        return self._assign_tasks(tasks, defaultdict(set), totals_bytes)
 
     def compute_hedge_seconds(self, share: list[SegmentTask]) -> float:
         byte_count = sum(task.extent.length for task in share)
@@ -82,7 +90,8 @@ class SumScheduler:
                 now = time.monotonic()
                 timely = (call.sequences for call in calls.values() if now < call.hedge_time)
                 waiting = [remaining[item] for item in sorted(set(remaining).difference(*timely))]
-                for holder, share in self._assign_tasks(waiting, tried_sequences).items():
+                shares = self._assign_tasks(waiting, tried_sequences, totals.nbytes)
+                for holder, share in shares.items():
                     self._start_call(calls, holder, share)
                 if not calls:
                     return list(remaining.values())
@@ -100,15 +109,25 @@ class SumScheduler:
                 future.cancel()
 
     def _assign_tasks(
-        self, tasks: Iterable[SegmentTask], tried_sequences: dict[str, set[int]]
+        self, tasks: Iterable[SegmentTask], tried_sequences: dict[str, set[int]], totals_bytes: int
     ) -> dict[str, list[SegmentTask]]:
-        """Give each task to its least loaded holder that is reachable and not tried yet."""
+        """Give each task to its least loaded holder that is reachable and not tried yet.
+
+        Each peer with a share returns `totals_bytes`, as much as 12 or more updates. A further peer
+        therefore gets a share only once the other holders have that many bytes to sum.
+        """
         shares: dict[str, list[SegmentTask]] = defaultdict(list)
-        assigned_bytes: dict[str, int] = defaultdict(int)
+        assigned_bytes = {self._local_name: 0}
+        entry_bytes = max(0, totals_bytes - _FREE_TOTALS_BYTES)
         now = time.monotonic()
         for task in tasks:
             candidates = [
-                (now < self._slow_end_times[holder], assigned_bytes[holder], index, holder)
+                (
+                    now < self._slow_end_times[holder],
+                    assigned_bytes.get(holder, entry_bytes),
+                    index,
+                    holder,
+                )
                 for index, holder in enumerate(self._list_reachable_holders(task.extent))
                 if task.sequence not in tried_sequences[holder]
             ]
@@ -116,7 +135,7 @@ class SumScheduler:
                 holder = min(candidates)[-1]
                 tried_sequences[holder].add(task.sequence)
                 shares[holder].append(task)
-                assigned_bytes[holder] += task.extent.length
+                assigned_bytes[holder] = assigned_bytes.get(holder, 0) + task.extent.length
         return shares
 
     def _compute_base_seconds(self) -> float:

@@ -52,7 +52,7 @@ async def add_group_totals(
     totals: IntegerArray,
 ) -> list[SegmentTask]:
     """Add the sums of some of `tasks` to `totals`, and return the other tasks."""
-    shares = list(scheduler.plan_shares(tasks).items())
+    shares = list(scheduler.plan_shares(tasks, totals.nbytes).items())
     if len(shares) < MINIMUM_HOLDER_COUNT:
         return tasks
     timeout_seconds = max(scheduler.compute_hedge_seconds(share) for _, share in shares)

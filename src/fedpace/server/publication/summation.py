@@ -51,7 +51,9 @@ class Summation:
     ) -> None:
         self._replica, self._store, self._missing = replica, store, missing
         self._monitor, self._sum_process, self._peer_client = monitor, sum_process, peer_client
-        self._scheduler = SumScheduler(self._list_reachable_holders, self._sum_on_node)
+        self._scheduler = SumScheduler(
+            self._list_reachable_holders, self._sum_on_node, replica.node_name
+        )
 
     def register_handler(self, peer_server: PeerServer) -> None:
         async def answer_request(tasks: list[SegmentTask]) -> _Reply:
