@@ -224,6 +224,22 @@ class ProbeReviewer(Reviewer):
         if self._has_slope_gain(slopes) and not self._has_statistics:
             self._review.slope_scale = limit_loss(-slopes.mean.value / gain)
 
+    def _has_collapsed(self, loss: LossChange) -> bool:
+        """If a minority holds the served loss, even its collapse is insignificant in a small arm.
+
+        The ordinary updates' losses then support the candidate's arm. A minority below a fifth is
+        limited in the estimate and in the slopes, so only the unlimited losses show its gain.
+        """
+        estimate = loss.estimate
+        if loss.unlimited.get_upper_bound(_UNLIMITED_NORMAL_VALUE) < 0:
+            served_loss = loss.unlimited_served_loss
+        elif self._review.has_slope_gain and loss.unlimited.value < 0:
+            served_loss = estimate.served_loss
+        else:
+            return False
+        new_loss = max(compute_fleet_loss(self._gate), estimate.candidate_loss)
+        return estimate.candidate_loss > 0 and new_loss < _COLLAPSED_LOSS_SHARE * abs(served_loss)
+
     def _judge_losses(self, loss: LossChange, slopes: SlopeChange) -> DecisionReason | None:
         """Faulty firmware or long local jobs can make slopes show a gain that losses refute."""
         review, scale = self._review, abs(loss.estimate.served_loss)
@@ -243,13 +259,7 @@ class ProbeReviewer(Reviewer):
         review.change_ratio = compute_change_ratio(loss.unlimited, scale)
         review.pooled_loss = pool_changes(self._gate.pooled_loss, loss.unlimited, scale)
         normal_value = max(self._normal_value, _MIN_UNPAIRED_NORMAL_VALUE)
-        # If a minority holds the served loss, even its collapse is insignificant in a small arm.
-        fleet_loss = compute_fleet_loss(self._gate)
-        has_collapsed = review.has_slope_gain and (
-            0 < max(fleet_loss, loss.estimate.candidate_loss) < _COLLAPSED_LOSS_SHARE * scale
-            and loss.unlimited.value < 0 < loss.estimate.candidate_loss
-        )
-        if has_collapsed or shows_gain(loss, normal_value, _UNLIMITED_NORMAL_VALUE):
+        if self._has_collapsed(loss) or shows_gain(loss, normal_value, _UNLIMITED_NORMAL_VALUE):
             gain = -min(loss.limited.value, loss.unlimited.value)
             self._confirm_slopes(slopes, gain)
             if gain > _MIN_NORM_GAIN_RATIO * scale > 0:
