@@ -4,6 +4,8 @@ Each function patches the running process, and takes one number. The screening c
 variant such as scale_delays=0.05. An oracle changes only the policy's run, not the baseline's.
 """
 
+from dataclasses import replace
+
 import numpy as np
 
 from benchmarks.policy.scale.replica import Replica
@@ -68,3 +70,16 @@ def weigh_by_loss(exponent: float) -> None:
         return compute_scaling(state, batch) * ratios**exponent
 
     weighting.compute_work_scaling = compute_loss_scaling
+
+
+def weigh_first_updates(ratio: float) -> None:
+    """Take `ratio` times its delay, or at least the median, as the gap of a device's first job."""
+    compute_participation = weighting.compute_participation
+
+    def compute_first_participation(state, batch, slow_seconds):
+        median = weighting.compute_quantile(state.gaps, 0.5) if len(state.gaps) else 0.0
+        first_gaps = np.maximum(median, ratio * batch.delay_seconds)
+        gaps = np.where(np.isnan(batch.gap_seconds), first_gaps, batch.gap_seconds)
+        return compute_participation(state, replace(batch, gap_seconds=gaps), slow_seconds)
+
+    weighting.compute_participation = compute_first_participation

@@ -9,10 +9,15 @@ from fedpace.policy.interface import PolicySpec
 from tests.support.core import MemoryCoordinator
 
 BUFFER_SIZE, DEVICE_COUNT = 5, 20
+DEFAULT_POLICY = Settings().resolve_defaults().policy
 
 
 def train_parameters(seed, policy, role=None, unit=1.0):
-    """Return the trained values after 20 versions. Only a buffer's own delta depends on `unit`."""
+    """Return the trained values after 20 versions. Only a buffer's own delta depends on `unit`.
+
+    Under the gate, they are the served ones, after 20 further versions for its probes.
+    """
+    is_gated = policy == DEFAULT_POLICY
     generator, buffer_generator = np.random.default_rng(seed), np.random.default_rng(0)
     shape = tuple(generator.integers(3, 12, 2).tolist())
     initial, optimum = generator.normal(0, 0.3, (2, shape[0] * shape[1]))
@@ -23,7 +28,9 @@ def train_parameters(seed, policy, role=None, unit=1.0):
     schema, size = ModelSchema(tuple(tensors)), len(initial)
     weights = np.append(initial, np.full(schema.size - size, unit)).astype(np.float32)
     coordinator = MemoryCoordinator(Settings(policy, max_update_norm=1e30), schema, weights)
-    for version in range(20):
+    for version in range(40 if is_gated else 20):
+        for index in range(DEVICE_COUNT * is_gated):
+            coordinator.start_job(f"meter-{index}")
         errors = optimum - coordinator.read_checkpoint().training[:size]
         updates = 0.05 * generator.normal(errors, 0.1, (DEVICE_COUNT, size))
         buffers = unit * buffer_generator.lognormal(0, 1, (DEVICE_COUNT, schema.size - size))
@@ -31,12 +38,16 @@ def train_parameters(seed, policy, role=None, unit=1.0):
         coordinator.upload_updates(*((f"meter-{i}", version, row) for i, row in enumerate(rows)))
         coordinator.publish_version()
     trained = coordinator.read_checkpoint().training[:size]
+    if is_gated:
+        assert coordinator.state.metadata.serving.is_gated
+        trained = coordinator.read_served_weights()[:size]
     assert np.linalg.norm(trained - optimum) < 0.8 * np.linalg.norm(initial - optimum)
     return trained
 
 
 @pytest.mark.parametrize(
-    "policy", [PolicySpec("fedbuff"), PolicySpec("fedpace-4", {"divergence_guard": False})]
+    "policy",
+    [PolicySpec("fedbuff"), PolicySpec("fedpace-4", {"divergence_guard": False}), DEFAULT_POLICY],
 )
 @pytest.mark.parametrize("seed", range(4))
 def test_buffer_does_not_change_how_the_parameters_learn(seed, policy):

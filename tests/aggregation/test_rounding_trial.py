@@ -8,9 +8,6 @@ from tests.policy.properties.fleets import PLAIN_FEDBUFF, simulate_fleet
 from tests.policy.properties.quadratic_task import QuadraticTask
 
 _SIZE, _SPECIAL_COUNT = 96, 8
-_HIDDEN_BY_THE_RATE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only a loss shows the effect of a tiny update"
-)
 
 
 class SharedTensorTask(QuadraticTask):
@@ -68,9 +65,23 @@ def test_frozen_values_are_never_rounded_without_a_gate():
     assert task.is_rounded and not any(task.is_rounded)
 
 
-@pytest.mark.parametrize("reporting", ["loss", pytest.param("nothing", marks=_HIDDEN_BY_THE_RATE)])
+@pytest.mark.parametrize("reporting", ["loss", "nothing"])
 def test_sensitive_trained_values_in_a_shared_tensor_end_the_rounding(reporting):
     task = SharedTensorTask(0, reporting, 10_000, is_frozen=False)
     losses = simulate_fleet(task, 0, 4, device_count=100, coordinator=PLAIN_FEDBUFF).get_losses()
-    assert any(task.is_rounded) and not any(task.is_rounded[len(task.is_rounded) // 2 :])
+    # Only losses show the effect, so without them no version may be rounded.
+    assert any(task.is_rounded) == (reporting == "loss")
+    assert not any(task.is_rounded[len(task.is_rounded) // 2 :])
     assert losses[-1] < losses[0]
+
+
+@pytest.mark.parametrize(
+    ("reporting", "sensitivity"), [("loss", 10_000), ("nothing", 10_000), ("nothing", 300)]
+)
+def test_default_policy_learns_beside_sensitive_values_in_a_shared_tensor(reporting, sensitivity):
+    task = SharedTensorTask(0, reporting, sensitivity, is_frozen=False)
+    expected, actual = (
+        simulate_fleet(task, 0, 4, device_count=100, **fields).get_losses()
+        for fields in ({"coordinator": PLAIN_FEDBUFF}, {})
+    )
+    assert actual.max() <= 1.05 * actual[0] and actual[-1] <= 1.02 * expected[-1]

@@ -1,6 +1,7 @@
 """Uploads beyond the staleness bound slow the pace while they keep coming, and are reported."""
 
 import numpy as np
+import pytest
 
 from fedpace.ledger.records import RefusalRecord
 from fedpace.ledger.settings import Settings
@@ -15,16 +16,19 @@ MAX_STALENESS, ADMITTED_SECONDS, JOB_SECONDS = 30, 40, 200
 class FastFleet(MemoryCoordinator):
     """One device, whose update and version take two seconds together."""
 
-    def __init__(self):
-        # Half of this fleet's versions would be probes, which are no training time.
-        options = {"admitted_delay_seconds": ADMITTED_SECONDS, "divergence_guard": False}
-        policy = PolicySpec("fedpace-4", options)
+    def __init__(self, is_gated):
+        options = {"admitted_delay_seconds": ADMITTED_SECONDS, "divergence_guard": is_gated}
+        policy = PolicySpec(options=options) if is_gated else PolicySpec("fedpace-4", options)
         schema = ModelSchema((TensorSpec("weights", (4,)),))
-        super().__init__(Settings(policy, MAX_STALENESS), schema, np.ones(4, np.float32))
+        settings = Settings(policy, MAX_STALENESS).resolve_defaults()
+        super().__init__(settings, schema, np.ones(4, np.float32))
         self.publish_versions(2 * MAX_STALENESS)
 
     def publish_versions(self, version_count):
-        for _ in range(version_count):
+        """Updates from the gate's probes are no training, so their versions do not count."""
+        while version_count:
+            version_count -= self.state.get_current_entry().probe is None
+            self.start_job("fast")
             self.upload_updates(("fast", self.state.version, 0.001))
             self.publish_version()
 
@@ -42,23 +46,27 @@ class FastFleet(MemoryCoordinator):
         return list(assess_quality(self.state, now_seconds=self.get_time())[1])
 
 
-def test_pace_covers_jobs_whose_uploads_were_refused():
-    fleet = FastFleet()
+@pytest.fixture(params=[False, True], ids=["ungated", "gated"])
+def fleet(request):
+    fleet = FastFleet(request.param)
+    assert fleet.state.metadata.serving.is_gated == request.param
+    return fleet
+
+
+def test_pace_covers_jobs_whose_uploads_were_refused(fleet):
     assert not fleet.is_job_covered()
     fleet.refuse_uploads(20)
     assert fleet.is_job_covered()
     assert "updates_refused" in fleet.list_problem_codes()
 
 
-def test_pace_returns_after_a_single_burst_of_refusals():
-    fleet = FastFleet()
+def test_pace_returns_after_a_single_burst_of_refusals(fleet):
     fleet.refuse_uploads(20)
     fleet.publish_versions(10 * ADMITTED_SECONDS)
     assert not fleet.is_job_covered()
 
 
-def test_refusals_after_a_rollback_are_no_evidence_of_slow_jobs():
-    fleet = FastFleet()
+def test_refusals_after_a_rollback_are_no_evidence_of_slow_jobs(fleet):
     assert fleet.apply_record(fleet.prepare_rollback(fleet.state.get_current_entry()))
     fleet.refuse_uploads(20)
     fleet.publish_versions(MAX_STALENESS)

@@ -8,6 +8,7 @@ from fedpace.aggregation.continuation import get_served_weights
 from fedpace.aggregation.selection import Selection
 from fedpace.ledger.records import StoredWeights
 from fedpace.ledger.rounding_trial import RoundingLimit
+from fedpace.model.arithmetic import Float64Array, compute_norm
 from fedpace.model.compact import get_download_encoding
 from fedpace.model.encoding import compute_digest, compute_payload_norm, encode_vector, round_vector
 from fedpace.model.schema import ModelSchema, Vector, split_tensors
@@ -22,13 +23,19 @@ _TENSOR_TOLERANCE_RATIO = 2.0
 
 
 def select_tolerance(
-    selection: Selection, parent: Checkpoint, training: Vector, batch: UpdateBatch, total: Vector
+    selection: Selection,
+    parent: Checkpoint,
+    training: Vector,
+    batch: UpdateBatch,
+    weights: Float64Array,
+    sums: Vector,
 ) -> float:
     """Return the norm of the rounding error that the new `training` weights may have.
 
-    `total` is the step's first weighted sum. Replay does not repeat this choice.
+    `sums` start with those of the policy's `weights`. Replay does not repeat this choice.
     """
     schema, is_parameter = selection.schema, selection.schema.get_mask("parameter")
+    total = sums[0]
     errors = round_vector(schema, training, get_download_encoding(schema)) - training
     is_protected: ArrayLike = False
     # Reports on the served weights are the reference for others, so those are never rounded.
@@ -36,6 +43,9 @@ def select_tolerance(
         is_protected = True
     elif selection.rounding_limit is RoundingLimit.UNCHANGED:
         is_protected = (total == 0) & (training == parent.training)
+    elif selection.rounding_limit is RoundingLimit.SMALL:
+        sizes = _estimate_update_sizes(weights, sums)
+        is_protected = (sizes > 0) & (sizes < np.abs(errors))
     elif selection.rounding_limit is RoundingLimit.BELOW_ERROR:
         is_protected = ~(np.abs(total) >= np.abs(errors))
     if np.logical_and(errors != 0, is_protected).any():
@@ -45,6 +55,15 @@ def select_tolerance(
     tolerance = _UPDATE_NORM_SHARE * float(norms[(len(norms) - 1) // 2])
     errors, total = errors[is_parameter], total[is_parameter]
     return tolerance if _is_every_tensor_within_tolerance(schema, errors, total, tolerance) else 0.0
+
+
+def _estimate_update_sizes(weights: Float64Array, sums: Vector) -> Vector:
+    """Return the magnitude of each value in one update. One sum alone can be near 0 by chance."""
+    sizes: Vector = np.zeros_like(sums[0])
+    for row, total in zip(weights, sums, strict=False):
+        if norm := np.float32(compute_norm(row)):
+            np.maximum(sizes, np.abs(total) / norm, out=sizes)
+    return sizes
 
 
 def _is_every_tensor_within_tolerance(

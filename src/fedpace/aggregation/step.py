@@ -335,7 +335,9 @@ def _run_policy(plan: StepPlan, sums: Vector) -> tuple[Checkpoint, Pace, float]:
     saved = SavedPolicy(plan.selection.settings.policy, state)
     checkpoint, tolerance = Checkpoint(training, inference, saved), 0.0
     if plan.selection.settings.scheduling.compact_transfers:
-        tolerance = select_tolerance(plan.selection, plan.parent, training, plan.batch, sums[0])
+        tolerance = select_tolerance(
+            plan.selection, plan.parent, training, plan.batch, plan.weights, sums
+        )
     return checkpoint, pace, tolerance
 
 

@@ -38,6 +38,7 @@ class RoundingLimit(enum.Enum):
 
     NONE = enum.auto()
     UNCHANGED = enum.auto()  # Those that the version's updates left unchanged.
+    SMALL = enum.auto()  # Those whose updates are below their rounding error, but not 0.
     BELOW_ERROR = enum.auto()  # Those whose mean update is below their rounding error.
 
 
@@ -90,6 +91,10 @@ class RoundingTrial(msgspec.Struct, forbid_unknown_fields=True):
         # This sequence is spread evenly, but has no period that the devices could share.
         if version * _GOLDEN_RATIO % 1 >= _ROUNDED_SHARES[self.stage]:
             return RoundingLimit.BELOW_ERROR
+        # The updates of a slowly trained value are too small to change a norm, so only losses show
+        # the effect of rounding it.
+        if not self.loss.totals[-1]:
+            return RoundingLimit.SMALL if is_gated else RoundingLimit.BELOW_ERROR
         # Rounding a sensitive frozen value damages training until the trial notices it.
         return RoundingLimit.NONE if is_gated else RoundingLimit.UNCHANGED
 

@@ -138,7 +138,7 @@ def test_overfitting_does_not_make_a_pretrained_model_worse():
     assert losses.max() <= 1.05 * losses[0]
 
 
-@expect_failure("slow devices send fewer and staler updates")
+@expect_failure("the slow loop converges slowly, and the gate refuses larger steps toward it")
 def test_class_of_slow_devices_ends_as_at_equal_speeds():
     def compute_minority_loss(**fields):
         task, cohorts = TwoOptimaTask("validation", distance=0.3), create_two_cohorts(**fields)
@@ -149,10 +149,7 @@ def test_class_of_slow_devices_ends_as_at_equal_speeds():
     assert slow_loss <= 1.05 * compute_minority_loss()
 
 
-_CLIPS_MINORITY = expect_failure("a minority's large updates are clipped, or count as abnormal")
-
-
-@pytest.mark.parametrize("seed", [pytest.param(1, marks=_CLIPS_MINORITY), 3])
+@pytest.mark.parametrize("seed", [1, 3])
 def test_rare_group_far_from_a_pretrained_model_is_learned_as_under_fedbuff(seed):
     task = RareGroupTask(seed, "loss", percent=8, shift=[0.2, 1.0], noise=0.05)
     assert compute_final_ratio(task, seed, 8) <= 1.02
@@ -170,10 +167,20 @@ def test_wrong_decay_without_losses_does_not_raise_the_loss():
     assert measure_protection("wrong_decay", case, "nothing", 11, 4, 300)["peak_ratio"] <= 1.05
 
 
-@expect_failure("the limit for abnormal updates grows only through the updates that it excludes")
-@pytest.mark.parametrize("reporting", ["validation", "loss"])
-def test_zero_model_learns_from_a_minority_with_large_updates(reporting):
-    task = RareGroupTask(0, reporting, percent=15, shift=[0, 0.5], scale=0.0, noise=0.01)
+_WITHHOLDS_MINORITY = expect_failure("the gate cannot tell that minority from a faulty one")
+
+
+@pytest.mark.parametrize(
+    ("reporting", "shift"),
+    [
+        ("validation", 0.5),
+        ("loss", 0.5),
+        pytest.param("nothing", 0.5, marks=_WITHHOLDS_MINORITY),
+        pytest.param("loss", 5.0, marks=_WITHHOLDS_MINORITY),
+    ],
+)
+def test_zero_model_learns_from_a_minority_with_large_updates(reporting, shift):
+    task = RareGroupTask(0, reporting, percent=15, shift=[0, shift], scale=0.0, noise=0.01)
     assert compute_final_ratio(task, 0, 8) <= 1.02
 
 

@@ -100,9 +100,6 @@ def test_jobs_with_little_work_do_not_slow_the_others(work_fraction):
     assert train_model(work_fraction) <= 1.02 * train_model(1.0)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="versions with one base model measure no curvature"
-)
 def test_step_is_stable_if_partial_jobs_remove_most_of_their_error():
     generator = np.random.default_rng(0)
     optimum, shift = 0.3 * generator.normal(size=(2, 16))

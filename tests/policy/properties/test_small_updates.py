@@ -75,12 +75,28 @@ def test_equal_values_with_sign_updates_are_trained_to_shrink():
     assert np.abs(models[-1, :16] - 0.6).max() < 0.2
 
 
-@expect_failure("it looks like slow training")
-@pytest.mark.parametrize("spread", [0, 0.01])
+@pytest.mark.parametrize(
+    "spread", [pytest.param(0, marks=expect_failure("it looks like slow training")), 0.01]
+)
 def test_weight_decay_of_equal_frozen_values_is_not_amplified(spread):
     start = np.r_[1 + spread * _START[:16], _START[16:]]
     models = train_second_tensor(lambda base, _: -1e-4 * base, start)
     assert (np.abs(models[-1] / start - 0.996)[:16] < 0.002).all()
+
+
+def test_no_model_suits_both_a_decayed_tensor_and_a_trained_one():
+    """A frozen tensor of ones with weight decay sends the updates of one whose optimum is 0.
+
+    Neither fleet reports losses. M3 bounds the loss of the first, and M2 that of the second.
+    """
+    driver = PolicyDriver("fedbuff", np.ones(16))
+    for _ in range(1000):
+        driver.apply_updates([-1e-4 * driver.parameters] * 4)
+    values = np.linspace(0, 1, 1001)
+    is_frozen_loss_kept = np.square(values - 1) + 0.01 <= 1.05 * 0.01
+    is_trained_loss_reached = np.square(values) <= 1.02 * np.square(driver.parameters).mean()
+    assert is_frozen_loss_kept.any() and is_trained_loss_reached.any()
+    assert not (is_frozen_loss_kept & is_trained_loss_reached).any()
 
 
 def test_rounding_errors_of_a_frozen_tensor_are_not_amplified():
@@ -88,7 +104,6 @@ def test_rounding_errors_of_a_frozen_tensor_are_not_amplified():
     np.testing.assert_allclose(models[-1, :16], _START[:16], rtol=1e-4)
 
 
-@expect_failure("one gain is fitted for all tensors")
 def test_tensor_with_a_low_learning_rate_stays_at_its_narrow_optimum():
     assert np.abs(train_sensitive_tensor() - _START)[:, :16].max() < 1e-4
 

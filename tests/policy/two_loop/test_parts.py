@@ -86,6 +86,28 @@ def test_large_update_is_clipped_and_one_like_the_weights_is_ignored():
     assert_allclose(clipping, [1, 11 / 22, 1 / 22, 0])
 
 
+@pytest.mark.parametrize(
+    ("weight_norm", "large_count", "expected"),
+    [(60, 0, [1 / 40, 0]), (60, 30, [0.5 / 40, 0]), (10, 0, [1 / 40, 1 / 400])],
+)
+def test_update_that_is_abnormal_only_for_small_weights_has_a_bounded_effect(
+    weight_norm, large_count, expected
+):
+    state = weighting.WeightingState(np.repeat([1.0, 40.0], [100 - large_count, large_count]))
+    batch = create_batch(2, norm=[40, 400])
+    assert_allclose(
+        weighting.compute_clipping(state, batch, np.ones(2), weight_norm, 100), expected
+    )
+
+
+@pytest.mark.parametrize(
+    ("weight_norm", "previous", "expected"), [(1, 0, 40), (19, 40, 40), (20, 40, 4), (19, 4, 4)]
+)
+def test_weights_count_as_small_until_no_update_is_abnormal(weight_norm, previous, expected):
+    state = weighting.WeightingState(np.array([1.0, 10.0]))
+    assert weighting.extend_usual_norm(state, weight_norm, 4, previous) == expected
+
+
 def test_recent_window_lengthens_as_updates_become_scarce():
     def measure_lag(delays):
         window = windows.RecentWindow()

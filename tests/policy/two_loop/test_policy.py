@@ -103,7 +103,7 @@ def run_random_versions(shapes, version_count, weight_scale=1.0, update_scale=0.
 def test_result_has_same_bits_on_every_machine():
     result = run_random_versions([(40, 30), (40,), (7,), (3, 2, 5)], 40)
     data = result.parameters.tobytes() + result.inference_parameters.tobytes()
-    assert hashlib.sha256(data).hexdigest()[:16] == "f62bb4161441248f"
+    assert hashlib.sha256(data).hexdigest()[:16] == "fda70e94c391985e"
 
 
 @pytest.mark.parametrize("shapes", [[()], [(1, 1), (1,)], [(300, 2), (5,)]])

@@ -12,12 +12,19 @@ _STALENESS = 8
 _START = np.float32(np.random.default_rng(0).normal(size=32))
 
 
-def train_model(compute_deltas, version_count, *, select_devices=None, start=_START, **options):
+@pytest.fixture
+def name():
+    return "fedpace-3"
+
+
+def train_model(
+    compute_deltas, version_count, *, name="fedpace-3", select_devices=None, start=_START, **options
+):
     """Return each version's training weights: two tensors of 16 values.
 
     `compute_deltas` maps a version, a base model and four rows of noise to four updates.
     """
-    driver = PolicyDriver("fedpace-3", start, shapes=[(16,)] * 2, divergence_guard=False, **options)
+    driver = PolicyDriver(name, start, shapes=[(16,)] * 2, divergence_guard=False, **options)
     generator, models = np.random.default_rng(1), [driver.parameters]
     for version in range(version_count):
         staleness = min(version, _STALENESS)
@@ -57,7 +64,7 @@ def follow_late_drift(version_count=260, **options):
     return train_model(compute_deltas, version_count, start=0 * _START, **options)
 
 
-def train_on_part_of_fleet():
+def train_on_part_of_fleet(**options):
     """Five devices overfit slowly, until only two of them remain, whose updates agree."""
 
     def compute_deltas(version, base, noise):
@@ -66,7 +73,7 @@ def train_on_part_of_fleet():
     def select_devices(version):
         return (np.arange(4) + version) % (2 if version > 400 else 5)
 
-    return train_model(compute_deltas, 1500, select_devices=select_devices)
+    return train_model(compute_deltas, 1500, select_devices=select_devices, **options)
 
 
 @pytest.mark.parametrize("decay", [1e-7, 1e-6, 1e-4])
@@ -124,13 +131,15 @@ def test_constant_error_of_a_frozen_tensor_is_not_amplified():
     assert (models[-1] - _START)[:16].std() < 300 * 1e-5
 
 
-def test_least_step_follows_a_low_learning_rate():
-    default, low = (follow_late_drift(learning_rate=rate)[-1].std() for rate in (0.1, 0.001))
+def test_least_step_follows_a_low_learning_rate(name):
+    default, low = (
+        follow_late_drift(name=name, learning_rate=rate)[-1].std() for rate in (0.1, 0.001)
+    )
     assert 0 < low < 0.05 * default
 
 
-def test_least_step_grows_while_small_jobs_keep_agreeing():
-    errors = (follow_late_drift(400) - _START).std(axis=1)
+def test_least_step_grows_while_small_jobs_keep_agreeing(name):
+    errors = (follow_late_drift(400, name=name) - _START).std(axis=1)
     assert errors[-1] < 0.67 * errors[0]
 
 

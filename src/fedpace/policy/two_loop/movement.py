@@ -12,7 +12,7 @@ import math
 from collections.abc import Sequence
 
 from fedpace.model.schema import Vector
-from fedpace.policy.two_loop import covariance, curvature, decay, kurtosis, step
+from fedpace.policy.two_loop import covariance, curvature, decay, kurtosis, stability, step
 from fedpace.policy.two_loop.loops import Loops
 from fedpace.policy.two_loop.plan import HeaderState
 from fedpace.policy.two_loop.preconditioner import BlockView, Preconditioner
@@ -48,9 +48,13 @@ def compute_movement(
     header: HeaderState,
     loops: Loops,
     average: Vector,
+    lead: Vector,
     learning_rate: float,
 ) -> Vector:
-    """Tensors that are not in `views` move by their recent mean update."""
+    """Tensors that are not in `views` move by their recent mean update.
+
+    `lead` is the current model minus `average`.
+    """
     movement = loops.recent_update.copy()
     if not views:
         return movement
@@ -83,8 +87,10 @@ def compute_movement(
         update += step.transport_correction(correction, offset, spectrum, slow_gain)
         is_matrix = min(deviations.shape) > 1
         block_radius = radius * (scale - sign_share * max(0.0, scale - view.initial_scale))
-        block_radius *= min(1.0, spectrum.mean_variance / min_variance)
         block_radius *= 1.0 if is_matrix else step_share * step_share
+        if (share := spectrum.mean_variance / min_variance) < 1:
+            travel = view.rotate_vector(lead)
+            block_radius = stability.limit_radius(share * block_radius, share, update, travel)
         total = step.compute_step(update, spectrum, gain, block_radius, sign_share)
         total *= compute_warm_up_share(header)
         growth = step.compute_root_mean_square(total), noise_share, scale, view.initial_scale
@@ -94,4 +100,4 @@ def compute_movement(
         total += step.compute_plain_step(update, spectrum, gain, max(1.0, multiplier))
         total = covariance.restore_values(view.factors, total)
         movement[view.indexes] = total - decay_share * deviations
-    return movement
+    return stability.limit_movement(movement, loops.recent_update, loops.secant)

@@ -18,8 +18,9 @@ from fedpace.policy.interface import StepContext, UpdateBatch
 from fedpace.policy.two_loop.layout import tie_tensors
 from fedpace.policy.two_loop.loops import StoredLoops, advance_loops, start_loops, store_loops
 from fedpace.policy.two_loop.movement import compute_movement
-from fedpace.policy.two_loop.plan import FULL, RECENT, Plan
+from fedpace.policy.two_loop.plan import FULL, RECENT, SAMPLES, Plan
 from fedpace.policy.two_loop.preconditioner import Preconditioner, advance_preconditioner
+from fedpace.policy.two_loop.stability import limit_values
 from fedpace.policy.two_loop.storage import HalfVector
 from fedpace.policy.two_loop.trajectory import Trajectory, extend_trajectory, sum_base_offsets
 
@@ -56,6 +57,7 @@ def advance_model(
     plan: Plan,
     sums: Vector,
     learning_rate: float,
+    movement_multiplier: float,
 ) -> tuple[ModelState, Vector, float]:
     """Return the state, the next training weights, and the target's share of the average."""
     current, timing, header = context.parameters, plan.timing, plan.state
@@ -67,7 +69,14 @@ def advance_model(
         state.preconditioner, context, plan, sums, offsets
     )
     is_updated = state.get_updated_mask() | (sums[FULL] != 0) | (sums[RECENT] != 0)
-    target = compute_movement(preconditioner, views, header, loops, state.average, learning_rate)
+    lead = current - state.average
+    target = compute_movement(
+        preconditioner, views, header, loops, state.average, lead, learning_rate
+    )
+    sizes = loops.compute_update_sizes(header, sums[SAMPLES])
+    for block in (view.indexes for view in views):
+        target[block] = limit_values(target[block], loops.recent_update[block], sizes[block])
+    target *= np.float32(movement_multiplier)
     target += loops.recent_base
     target *= is_updated
     tie_tensors(context.shapes, current, sums[FULL], target)
@@ -80,7 +89,7 @@ def advance_model(
     lagged += np.float32(lagged_share) * travel
     parameters = np.where(is_updated, current + (target + momentum), current)
     share = min(1.0, timing.elapsed / (_AVERAGING_AGE_SHARE * age))
-    average = state.average + np.float32(share) * (current - state.average + target)
+    average = state.average + np.float32(share) * (lead + target)
 
     change, max_age_seconds = parameters - current, 2 * max(lag, header.full.lag_seconds)
     state = ModelState(

@@ -4,10 +4,12 @@ from typing import Annotated
 
 import msgspec
 
+DEFAULT_LEARNING_RATE = 0.1
+
 
 class Options(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    # The step radius is proportional to it.
-    learning_rate: Annotated[float, msgspec.Meta(gt=0, le=1)] = 0.1
+    # The step radius is proportional to it. Below the default, so is the whole step.
+    learning_rate: Annotated[float, msgspec.Meta(gt=0, le=1)] = DEFAULT_LEARNING_RATE
     # The pace keeps a job of this length within the staleness bound before any has been seen.
     admitted_delay_seconds: Annotated[float, msgspec.Meta(ge=0, le=1e12)] = 5400.0
     update_budget: bool = True  # Whether the policy sets a job rate.

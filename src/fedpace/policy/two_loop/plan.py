@@ -34,6 +34,7 @@ class HeaderState(NamedTuple):
     recent: windows.RecentWindow = windows.RecentWindow()
     full: windows.FullWindow = windows.FullWindow()
     batch_times: Float64Array = np.empty(0)
+    usual_weight_norm: float = 0.0  # Of the trained tensors, after a usual initialization.
 
     @property
     def age_seconds(self) -> float:
@@ -83,7 +84,9 @@ def plan_version(
     recent, recent_shares = windows.advance_recent_window(
         state.recent, timing, clock.interval_seconds, round_count
     )
-    clipping = weighting.compute_clipping(state.usual, batch, late_discount, state.weight_norm)
+    clipping = weighting.compute_clipping(
+        state.usual, batch, late_discount, state.weight_norm, state.usual_weight_norm
+    )
     clipping *= is_current
     scaling = clipping * weighting.compute_work_scaling(state.usual, batch)
     contrasts = [

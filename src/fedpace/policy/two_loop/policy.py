@@ -7,13 +7,19 @@ from fedpace.model.schema import Vector
 from fedpace.policy.interface import Pace, PolicyState, StepContext, StepResult, UpdateBatch
 from fedpace.policy.two_loop import pacing
 from fedpace.policy.two_loop.clock import is_launch_wait, start_clock
+from fedpace.policy.two_loop.layout import compute_usual_norm
 from fedpace.policy.two_loop.optimizer import ModelState, advance_model, start_model
-from fedpace.policy.two_loop.options import Options
+from fedpace.policy.two_loop.options import DEFAULT_LEARNING_RATE, Options
 from fedpace.policy.two_loop.plan import FULL, HeaderState, plan_version
 from fedpace.policy.two_loop.preconditioner import Preconditioner
 from fedpace.policy.two_loop.progress import measure_signal
 from fedpace.policy.two_loop.restart import RestartState, review_training
 from fedpace.policy.two_loop.storage import decode_state, encode_state
+from fedpace.policy.two_loop.weighting import extend_usual_norm
+
+# The served weights lag the training weights, so a rollback has to repeat the last part of the
+# descent. With the steps and the average of the whole age, that took twice as long as before.
+_ROLLBACK_AGE_SHARE = 0.5
 
 
 class TwoLoopPolicy(Options, frozen=True):
@@ -27,13 +33,16 @@ class TwoLoopPolicy(Options, frozen=True):
         return _store_state(header, model, RestartState(context.parameters, context.version))
 
     def resume_state(self, state: PolicyState, context: StepContext) -> PolicyState:
-        """A rollback keeps the age, the pace and the preconditioner."""
+        """A rollback keeps the pace and the preconditioner, and lowers the age."""
         header, model = _load_header(state), decode_state(state["model"], ModelState)
         versions = header.clock.versions + (context.version - header.clock.versions[-1])
         header = header._replace(
             clock=header.clock._replace(versions=versions),
             refusals=header.refusals._replace(stale_count=context.stale_count),
             recent=header.recent._replace(mass=0.0),
+            progress=header.progress._replace(
+                age_seconds=_ROLLBACK_AGE_SHARE * header.progress.age_seconds
+            ),
         )
         model = start_model(context.parameters, float(header.clock.times[-1]), model.preconditioner)
         restart = decode_state(state["restart"], RestartState)._replace(
@@ -82,8 +91,11 @@ class TwoLoopPolicy(Options, frozen=True):
                 parameters, timing.now, Preconditioner((False,) * len(context.shapes))
             )
         else:
-            rate = self.learning_rate * restart.radius_multiplier
-            model, parameters, share = advance_model(model, context, batch, plan, sums, rate)
+            rate = max(self.learning_rate, DEFAULT_LEARNING_RATE) * restart.radius_multiplier
+            multiplier = min(1.0, self.learning_rate / DEFAULT_LEARNING_RATE)
+            model, parameters, share = advance_model(
+                model, context, batch, plan, sums, rate, multiplier
+            )
             progress = measure_signal(
                 header.progress,
                 header.delays,
@@ -95,7 +107,13 @@ class TwoLoopPolicy(Options, frozen=True):
             weight_norm = (
                 compute_norm(model.average[model.get_updated_mask()]) or header.weight_norm
             )
-            header = header._replace(progress=progress, weight_norm=weight_norm)
+            usual_norm = compute_usual_norm(context.shapes, model.preconditioner.is_trained)
+            usual_norm = extend_usual_norm(
+                header.usual, weight_norm, usual_norm, header.usual_weight_norm
+            )
+            header = header._replace(
+                progress=progress, weight_norm=weight_norm, usual_weight_norm=usual_norm
+            )
         pace = self._compute_pace(header, context.max_staleness)
         return StepResult(
             _store_state(header, model, restart), parameters, pace, model.average, share

@@ -5,6 +5,7 @@
 The discount is flat over the delays of ordinary jobs, so slow devices have their full weight.
 """
 
+import math
 from typing import NamedTuple
 
 import numpy as np
@@ -17,6 +18,9 @@ from fedpace.policy.interface import UpdateBatch
 # clipping would ignore rare devices.
 _CLIP_RATIO, _ABNORMAL_RATIO = 10.0, 4.0
 _ABNORMAL_WEIGHT_SHARE, _MIN_MEDIAN_COUNT = 0.5, 3
+# Doubtful updates add at most this many median norms to the mean update. If they are wrong, the
+# others' squared gradient rises by about its square.
+_MAX_DOUBTFUL_SHARE = 0.15
 _MAX_PARTICIPATION = 6.0
 _MIN_WORK_FRACTION = 1 / 32
 _RECENT_COUNT, _MAX_ADDED_COUNT = 128, 16
@@ -66,20 +70,46 @@ def compute_participation(
 
 
 def compute_clipping(
-    state: WeightingState, batch: UpdateBatch, discount: Float64Array, weight_norm: float
+    state: WeightingState,
+    batch: UpdateBatch,
+    discount: Float64Array,
+    weight_norm: float,
+    usual_weight_norm: float = 0.0,
 ) -> Float64Array:
     """Return the multiplier that limits each update's norm; 0 for an abnormal update.
 
     The limit falls to the median with the discount, because an update from a much worse model is
     large for that reason alone. Faulty firmware sends weights or garbage, which would keep pushing
     in one direction if they were only clipped.
+
+    Weights below `usual_weight_norm` may have to grow through exactly those updates. An update that
+    is abnormal only because the weights are small is doubtful, and is clipped to the median or
+    less. Weights below half of `usual_weight_norm` give no unit, so no update is abnormal.
     """
     norms, median = _compute_whole_norms(batch), state.median_norm
     limits = median * (1 + _CLIP_RATIO * np.square(np.square(discount)))
     abnormal_norm = _ABNORMAL_WEIGHT_SHARE * weight_norm
     if len(state.norms) >= _MIN_MEDIAN_COUNT:  # The first update would be its own median.
-        abnormal_norm = max(abnormal_norm, _ABNORMAL_RATIO * median)
+        doubtful_norm = max(abnormal_norm, _ABNORMAL_RATIO * median)
+        share = np.count_nonzero(state.norms > doubtful_norm) / len(state.norms)
+        limit = median * _MAX_DOUBTFUL_SHARE / max(share, _MAX_DOUBTFUL_SHARE)
+        limits = np.where(norms > doubtful_norm, limit, limits)
+        usual_limit = _ABNORMAL_WEIGHT_SHARE * usual_weight_norm
+        abnormal_norm = math.inf if weight_norm < usual_limit else max(doubtful_norm, usual_limit)
     return np.where(norms > abnormal_norm, 0.0, limits / np.maximum(norms, limits))
+
+
+def extend_usual_norm(
+    state: WeightingState, weight_norm: float, usual_norm: float, previous_norm: float
+) -> float:
+    """Return `usual_norm`, or more while weights that started small have doubtful updates.
+
+    They then count as small until they have grown so far that no recent update is abnormal.
+    """
+    if weight_norm >= _ABNORMAL_WEIGHT_SHARE * max(usual_norm, previous_norm):
+        return usual_norm
+    largest_norm = float(state.norms.max(initial=0))
+    return max(usual_norm, largest_norm / (_ABNORMAL_WEIGHT_SHARE * _ABNORMAL_WEIGHT_SHARE))
 
 
 def compute_work_scaling(state: WeightingState, batch: UpdateBatch) -> Float64Array:
