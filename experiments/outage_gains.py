@@ -8,6 +8,7 @@ the lowest and highest loss of the whole fleet over that at the outage's start.
 
 import json
 import sys
+from collections import defaultdict
 
 import numpy as np
 
@@ -17,7 +18,8 @@ from fedpace.simulation.tasks.interface import TrainingJob
 from fedpace.simulation.virtual.engine import run_simulation
 
 START_SECONDS, END_SECONDS = 3 * HOUR, 9 * HOUR
-JOB_COUNT, SLOPE_STEP = 16, 0.01
+JOB_COUNT, SLOPE_STEP, CURVATURE_STEP = 16, 0.01, 0.05
+FRACTIONS = (0, 1 / 16, 1 / 8, 1 / 4, 1 / 2, 1)
 
 
 def record_served_weights(scenario, task):
@@ -33,13 +35,24 @@ def record_served_weights(scenario, task):
     return history
 
 
-def compute_present_shares(task, weights, shares, is_absent):
+def sample_updates(task, weights):
+    """Return updates from `weights`, by class and device."""
+    jobs = [
+        [TrainingJob(weights, device, index, device) for device in range(JOB_COUNT)]
+        for index in range(len(task.classes))
+    ]
+    return np.array([[item.delta for item in task.train(items)] for items in jobs])
+
+
+def estimate_curvatures(updates, step, shares, is_absent, curvatures):
+    """Scale the present classes' `curvatures` by the variance of the slopes, a Fisher estimate."""
+    variances = shares * (updates @ step).var(axis=1)
+    return variances * curvatures[~is_absent].sum() / (variances[~is_absent].sum() + 1e-30)
+
+
+def compute_present_shares(updates, shares, is_absent):
     """Return the present classes' part of each value's squared updates, a proxy of curvature."""
-    squares = []
-    for index, share in enumerate(shares):
-        jobs = [TrainingJob(weights, device, index, device) for device in range(JOB_COUNT)]
-        squares.append(share * np.square([item.delta for item in task.train(jobs)]).mean(axis=0))
-    squares = np.array(squares)
+    squares = shares[:, None] * np.square(updates).mean(axis=1)
     return (squares[~is_absent].sum(axis=0) / (squares.sum(axis=0) + 1e-30)).astype(np.float32)
 
 
@@ -48,13 +61,14 @@ def compare_rules(task_name, seed):
     start, *later = record_served_weights(scenario, task)
     shares = np.array([item.share for item in task.classes])
     is_absent = np.array([item.name in scenario.cohorts[1].data_mix for item in task.classes])
-    present_shares = compute_present_shares(task, start, shares, is_absent)
+    updates = sample_updates(task, start)
+    present_shares = compute_present_shares(updates, shares, is_absent)
 
     def compute_changes(step):
         return shares * (task.evaluate(start + step).class_losses - initial)
 
     initial = np.array(task.evaluate(start).class_losses)
-    changes = {name: [0.0] for name in ("all", "exact_slope", "quarter_step", "untouched_values")}
+    changes = defaultdict(lambda: [0.0])
     for weights in later[2::3]:
         step = weights - start
         true = compute_changes(step)
@@ -64,6 +78,16 @@ def compare_rules(task_name, seed):
             changes["exact_slope"].append(true.sum())
         changes["quarter_step"].append(compute_changes(step / 4).sum())
         changes["untouched_values"].append(compute_changes(step * (present_shares > 0.9)).sum())
+        near = np.float32(CURVATURE_STEP) * step
+        exact = (compute_changes(near) + compute_changes(-near)) / (2 * CURVATURE_STEP**2)
+        fisher = estimate_curvatures(updates, step, shares, is_absent, exact)
+        actual = {item: compute_changes(np.float32(item) * step) for item in FRACTIONS}
+        for name, curvatures in (("exact_curvature", exact), ("fisher_curvature", fisher)):
+            predicted = {
+                item: np.where(is_absent, item * linear + item**2 * curvatures, values).sum()
+                for item, values in actual.items()
+            }
+            changes[name].append(actual[min(predicted, key=predicted.get)].sum())
     scale = abs(shares @ initial)
     return {
         name: [round(1 + select(items) / scale, 3) for select in (min, max)]

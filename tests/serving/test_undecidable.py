@@ -3,6 +3,11 @@
 import numpy as np
 
 from fedpace.ledger import records
+from fedpace.simulation.scenario import Drift, Interruption
+from fedpace.simulation.tasks.interface import Evaluation
+from tests.policy.properties.fleets import HOUR, UNGUARDED, ControlledFleet, simulate_fleet
+from tests.policy.properties.quadratic_task import QuadraticTask
+from tests.policy.properties.test_serving import TwoOptimaTask, create_two_cohorts
 from tests.support.validation import GateDriver, create_validators
 
 
@@ -76,3 +81,79 @@ def test_validation_cannot_tell_a_minority_with_wrong_targets_from_a_valid_one()
         ratios.append(candidate / served)
     assert reports[0] == reports[1] != []
     assert ratios[0] < 0.98 and ratios[1] > 1.05
+
+
+class HiddenCurvatureTask(TwoOptimaTask):
+    """The first value has no gradient until a drift gives the majority an optimum for it.
+
+    The minority's loss has `curvature` in that value, and its optimum at the start.
+    """
+
+    def __init__(self, curvature):
+        super().__init__("loss", distance=0.0)
+        self._curvature, self.updates = curvature, []
+        self.curvatures[0] = 0.0
+
+    def _measure_value(self, weights, class_index, drift):
+        """Return the first value's gradient and loss."""
+        curvature = self._curvature if class_index else float(drift > 0)
+        error = float(weights[0] - self.start[0]) - (class_index == 0)
+        return curvature * error + 0.0, curvature * error**2 / self.schema.size
+
+    def _measure_job(self, job):
+        gradient, loss = super()._measure_job(job)
+        gradient[0], value_loss = self._measure_value(job.weights, job.class_index, job.drift)
+        self.updates.append((job.device_index, gradient.tobytes(), loss + value_loss))
+        return gradient, loss + value_loss
+
+    def evaluate(self, weights, drift=0.0):
+        value_losses = [self._measure_value(weights, index, drift)[1] for index in range(2)]
+        losses = np.add(super().evaluate(weights).class_losses, value_losses)
+        return Evaluation(float(losses @ [0.7, 0.3]), losses.tolist())
+
+
+def test_present_devices_cannot_decide_during_the_outage_of_a_region():
+    """The updates from before the outage have the region's gradient, but not its curvature."""
+    tasks = [HiddenCurvatureTask(curvature) for curvature in (0.0, 20.0)]
+    fields = {
+        "coordinator": UNGUARDED,
+        "cohorts": create_two_cohorts(),
+        "outages": (Interruption(HOUR, 9 * HOUR, cohorts=("minority",)),),
+        "drifts": (Drift(1.4 * HOUR, 1),),
+    }
+    results = [simulate_fleet(task, 0, 3, **fields) for task in tasks]
+    assert tasks[0].updates == tasks[1].updates
+    flat, steep = (
+        item.get_losses()[-1] / item.get_losses()[item.get_times() > 1.4 * HOUR][0]
+        for item in results
+    )
+    assert flat < 0.98 and steep > 1.05
+
+
+class StiffDeviceTask(QuadraticTask):
+    """The loss of device 0 grows by `stiffness` times the squared distance from the start."""
+
+    def __init__(self, stiffness):
+        super().__init__(0, "loss", distance=0.2, noise=0.003)
+        self._stiffness = stiffness
+
+    def _measure_job(self, job):
+        gradient, loss = super()._measure_job(job)
+        offset = (job.weights - self.start) * self._stiffness * (job.device_index == 0)
+        return gradient + offset, loss + float(np.mean(offset * (job.weights - self.start)))
+
+    def evaluate(self, weights, drift=0.0):
+        excess = self._stiffness * np.mean((weights - self.start) ** 2) / 30
+        return Evaluation(super().evaluate(weights).loss + float(excess), [])
+
+
+def test_new_start_cannot_be_judged_before_every_device_has_trained_again():
+    """The start stands for a rollback or an upgrade too. Device 0 has the last of 30 turns."""
+    fleets = [ControlledFleet(StiffDeviceTask(item), UNGUARDED) for item in (0.0, 1000.0)]
+    flat, steep = (losses[-1] / losses[0] for item in fleets for losses in [item.run_ticks(35)])
+    headers = [
+        [record.headers for record in fleet.log if isinstance(record, records.SegmentRecord)]
+        for fleet in fleets
+    ]
+    assert headers[0] == headers[1] != []
+    assert flat < 0.98 and steep > 1.05

@@ -224,6 +224,7 @@ class DecisionReason(enum.StrEnum):
 class Evidence(enum.StrEnum):
     VALIDATION = "validation"
     PROBES = "probes"
+    LOSSES = "losses"  # Of ordinary updates, between trials; see `fedpace.serving.loss_review`.
 
 
 class Decision(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

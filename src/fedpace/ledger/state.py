@@ -160,7 +160,7 @@ class Metadata(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
 
     def list_live_inference(self) -> dict[int, StoredWeights]:
         """Return the channels' weights and the gate's candidates by version. Pruning keeps them."""
-        items = (*self.gate.list_candidates(), self.gate.hook_candidate)
+        items = (*self.gate.list_candidates(), self.gate.hook_candidate, *self.gate.list_retained())
         candidates = {item.version: item.weights for item in items if item is not None}
         offers = {item.version: item.weights for item in self.channels.list_offers()}
         return {self.inference_version: self.inference} | candidates | offers

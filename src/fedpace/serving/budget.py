@@ -4,6 +4,7 @@ import math
 
 from fedpace.ledger.records import Evidence
 from fedpace.ledger.settings import ValidationSettings
+from fedpace.serving.loss_level import are_losses_serving
 from fedpace.serving.state import Comparison, Estimate, ServingGate
 
 _HOUR_SECONDS = 3600.0
@@ -18,6 +19,7 @@ _RESTART_GAIN_RATIO = 0.2  # A gain of this size resets the age; a smaller one, 
 # served model is n / (2 s) jobs behind. After j jobs, s = sqrt(n / (2 j)) minimizes the sum.
 _PROBE_SCALE, _MIN_PROBE_SHARE, _MAX_PROBE_SHARE = 32, 0.05, 0.3
 _CHEAP_PROBE_SHARE = 0.1
+_VERIFYING_RATIO = 0.5  # Of that share, while the losses serve weights without waiting for trials.
 _MAX_JOBS_PER_DEVICE = 4  # A small fleet would otherwise take days to follow a drift.
 _MAX_PROBE_DEBT = 128  # Beyond it, an open trial gets only its share of the jobs.
 _MAX_PROBE_COUNT, _UPDATES_PER_PROBE = 1536, 64  # Per trial.
@@ -77,7 +79,8 @@ def reduce_age(gate: ServingGate, accepted: Estimate, now_seconds: float) -> Non
 def charge_updates(gate: ServingGate, update_count: int, probe_count: int) -> None:
     """`update_count` includes the probes."""
     gate.update_count += update_count
-    credit = gate.probe_credit + _compute_probe_share(gate) * update_count - probe_count
+    share = _compute_probe_share(gate) * (_VERIFYING_RATIO if are_losses_serving(gate) else 1)
+    credit = gate.probe_credit + share * update_count - probe_count
     gate.probe_credit = min(credit, _MAX_PROBE_DEBT / 2)
 
 
@@ -89,6 +92,11 @@ def are_probes_cheap(gate: ServingGate) -> bool:
 def _compute_probe_share(gate: ServingGate) -> float:
     job_count = max(1, min(gate.update_count, _MAX_JOBS_PER_DEVICE * gate.device_count))
     return max(_MIN_PROBE_SHARE, min(math.sqrt(_PROBE_SCALE / job_count), _MAX_PROBE_SHARE))
+
+
+def restart_probes(gate: ServingGate) -> None:
+    """The first trial is the largest, and its debt would delay the second."""
+    gate.probe_credit = max(gate.probe_credit, _PROBE_SCALE / 2)
 
 
 def delay_probes(gate: ServingGate) -> None:

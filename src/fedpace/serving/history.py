@@ -13,6 +13,11 @@ MAX_DECISION_COUNT = 2 * POLICY_DECISION_COUNT
 REASONS_WITHOUT_RESULT = (DecisionReason.TOO_FEW_REPORTS, DecisionReason.CANCELLED)
 
 
+def append_decision(gate: GateBase, decision: Decision) -> None:
+    gate.decisions = [*gate.decisions[1 - MAX_DECISION_COUNT :], decision]
+    gate.decision_count += 1
+
+
 def list_decisions(gate: GateBase, start: int, stop: int) -> list[Decision]:
     """Return those of the decisions with an index in [start, stop) that the state still holds."""
     first_index = gate.decision_count - len(gate.decisions)
@@ -34,7 +39,7 @@ def list_trial_results(gate: GateBase, decision_count: int) -> tuple[TrialResult
             slope_score=decision.slope_score,
         )
         for decision in list_decisions(gate, decision_count - POLICY_DECISION_COUNT, decision_count)
-        if decision.reason not in REASONS_WITHOUT_RESULT
+        if decision.reason not in REASONS_WITHOUT_RESULT and decision.evidence != Evidence.LOSSES
     )
 
 

@@ -18,7 +18,7 @@ from fedpace.ledger.rows import Rows
 from fedpace.ledger.settings import Settings
 from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.ledger.updates import RESOLUTION_DTYPE, Outcome, get_role_norms
-from fedpace.serving import budget, groups, requests, trials, usage
+from fedpace.serving import budget, groups, loss_review, requests, trials, usage
 from fedpace.serving.census import panel
 from fedpace.serving.estimates import limit_loss
 from fedpace.serving.hook import has_valid_verdict, record_evaluation
@@ -68,10 +68,11 @@ def apply_publication(state: LedgerState, record: PublicationRecord, rows: Rows)
         # The candidates until the group's return will have forgotten it.
         trials.cancel_trial(metadata)
         gate.strictness, gate.slope_scale = MAX_STRICTNESS, None
-    for evidence in Evidence:
+    for evidence in (Evidence.VALIDATION, Evidence.PROBES):
         trials.review_trial_if_due(state, evidence)
     if not metadata.settings.evaluation.hook:
         offer_candidate(metadata, Candidate(record.entry.version, record.entry.inference))
+    loss_review.review_losses(metadata, has_lagging_statistics=record.has_lagging_statistics)
     if gate.trial is None:
         gate.next_evidence = requests.select_evidence(metadata)
         if gate.next_evidence == Evidence.PROBES and not record.has_lagging_statistics:
@@ -118,6 +119,8 @@ def apply_settings(state: LedgerState, previous: Settings) -> None:
     ratio = previous.validation.max_reports_per_hour / settings.max_reports_per_hour
     budget.rescale_validation_debt(gate, ratio, now_seconds)
     budget.restart_age(gate)
+    if metadata.settings.policy.name != previous.policy.name:
+        gate.loss_level, gate.trust_end_seconds = LossLevel(), 0.0
     if settings.mode == "off" or not requests.has_validators(metadata):
         _forget_validators(gate)
     if settings.max_regression_ratio != previous.validation.max_regression_ratio:
@@ -149,6 +152,7 @@ def apply_job(state: LedgerState, record: JobRecord) -> bool:
         invitation.usual_loss = gate.usual_losses.get(device.device_index) if device else None
         trial.invitations[get_probe_key(record.base_version, record.device_id)] = invitation
         trial.arm_counts[probe.arm] += 1
+        budget.charge_updates(gate, 0, 1)
     return True
 
 
@@ -242,16 +246,17 @@ def _record_updates(state: LedgerState, record: PublicationRecord, rows: Rows) -
     is_probe = np.zeros(len(applied), np.bool_)
     is_probe[[index for index, _ in record.probe_slopes]] = True
     is_counted = applied["base_version"] > gate.diverged_version
-    budget.charge_updates(gate, int(is_counted.sum()), int((is_counted & is_probe).sum()))
     if (trial := gate.get_trial(Evidence.PROBES)) is not None:
         for index, count, slope in record.class_slopes:
             slopes = trial.class_slopes.setdefault(index, [])
             slopes[:] = [*slopes[1 - _CLASS_SLOPE_COUNT :], (count, limit_loss(slope))]
-    if record.probe_slopes:
-        _record_probes(state, applied, record.probe_slopes)
+    is_charged = is_counted & is_probe
+    if record.probe_slopes:  # A logged probe was charged at its start.
+        is_charged[_record_probes(state, applied, record.probe_slopes)] = False
+    budget.charge_updates(gate, int(is_counted.sum()), int(is_charged.sum()))
     reported = applied[~is_probe & np.isfinite(applied["training_loss"])]
-    age_seconds = state.time_seconds - (gate.first_device_seconds or 0.0)
-    record_losses(gate, reported[["delay_seconds", "training_loss"]].tolist(), age_seconds)
+    record_losses(gate, reported[["delay_seconds", "training_loss"]].tolist(), state.time_seconds)
+    loss_review.count_later_losses(gate, reported["base_version"])
     if len(state.devices) > _MAX_USUAL_LOSS_COUNT:
         gate.usual_losses = {}
         return
@@ -262,7 +267,8 @@ def _record_updates(state: LedgerState, record: PublicationRecord, rows: Rows) -
 
 def _record_probes(
     state: LedgerState, rows: Rows, slopes: tuple[tuple[int, float | None], ...]
-) -> None:
+) -> list[int]:
+    """Return the indexes of the rows that answer an invitation."""
     gate = state.metadata.serving
     trial = gate.get_trial(Evidence.PROBES)
     versions = set(rows["base_version"][[index for index, _ in slopes]].tolist())
@@ -275,7 +281,7 @@ def _record_probes(
         and item.observation is None
         and (device := state.find_device(item.device_id))
     }
-    norms = get_role_norms(rows)[0]
+    norms, indexes = get_role_norms(rows)[0], []
     for index, slope in slopes:
         row = rows[index]
         if (match := unanswered.get((int(row["device_index"]), int(row["base_version"])))) is None:
@@ -292,8 +298,10 @@ def _record_probes(
             work_fraction=work_fraction,
             training_loss=loss,
         )
+        indexes.append(index)
         if trial is not None and is_open:
             trial.report_count += 1
+    return indexes
 
 
 def _count_silence(metadata: Metadata) -> None:

@@ -39,17 +39,17 @@ def can_probe(metadata: Metadata) -> bool:
         return False
     if settings.validation.probes != "auto":
         return settings.validation.probes == "on"
-    return _has_default_policy(metadata) and bool(
+    return has_default_policy(metadata) and bool(
         settings.policy.options.get("divergence_guard", True)
     )
 
 
 def needs_restore(metadata: Metadata) -> bool:
     """Another policy may be unable to resume from the served weights, so it keeps its own."""
-    return _has_default_policy(metadata) and has_training_diverged(metadata.serving)
+    return has_default_policy(metadata) and has_training_diverged(metadata.serving)
 
 
-def _has_default_policy(metadata: Metadata) -> bool:
+def has_default_policy(metadata: Metadata) -> bool:
     return metadata.settings.policy.name in (DEFAULT_NAMES[1], DEFAULT_NAMES[4])
 
 

@@ -21,6 +21,7 @@ from fedpace.serving.estimates import (
 )
 from fedpace.serving.fleet import FleetView
 from fedpace.serving.groups import list_departed_cohorts
+from fedpace.serving.loss_level import has_heavy_tail
 from fedpace.serving.sample import (
     Coverage,
     select_sample,
@@ -42,6 +43,8 @@ _REPORT_COUNTS = {
 }
 # A sample of validations must be expected to have this many of the devices that hold the loss.
 _LOSS_HOLDER_COUNT, _MAX_REQUIRED_COUNT = 4, 256
+# Of probes that may confirm the slopes. With one such device per arm, the error is far too low.
+_HEAVY_TAIL_COUNT = 96
 _TAIL_WINDOW_COUNT = 1024  # Reports.
 WORSE_NORMAL_VALUE, PROMISING_NORMAL_VALUE = 2.2, 1.5
 # Candidates that are probably better, but not significantly, may together raise the loss by at most
@@ -91,6 +94,11 @@ def get_request_limits(gate: ServingGate, evidence: Evidence, max_count: int) ->
     return max_count if needs_losses else limit, max_count
 
 
+def get_departure_seconds(settings: ValidationSettings) -> float:
+    """Return for how long a declared cohort that has gone offline withholds candidates."""
+    return min(ABSENCE_RATIO * settings.report_timeout_seconds, settings.absence_timeout_seconds)
+
+
 def record_loss_tail(gate: ServingGate, loss: LossChange) -> None:
     """A sample can lack the large losses, so both values rise at once and fall slowly."""
     share = min(loss.estimate.report_count / _TAIL_WINDOW_COUNT, 0.5)
@@ -106,7 +114,8 @@ def record_loss_tail(gate: ServingGate, loss: LossChange) -> None:
 def _get_required_count(gate: ServingGate, evidence: Evidence) -> int:
     count = _REPORT_COUNTS[evidence][gate.strictness]
     if evidence != Evidence.VALIDATION:
-        return count
+        is_doubtful = gate.slope_scale is None and has_heavy_tail(gate)
+        return max(count, _HEAVY_TAIL_COUNT) if is_doubtful else count
     return max(count, min(round(_LOSS_HOLDER_COUNT * gate.loss_concentration), _MAX_REQUIRED_COUNT))
 
 
@@ -182,10 +191,7 @@ class Reviewer(abc.ABC):
 
     def _judge_departures(self) -> DecisionReason | None:
         """Accept unless a cohort has just gone offline. Only a validation can await its members."""
-        review, settings = self._review, self._settings
-        seconds = min(
-            ABSENCE_RATIO * settings.report_timeout_seconds, settings.absence_timeout_seconds
-        )
+        review, seconds = self._review, get_departure_seconds(self._settings)
         if not (
             names := list_departed_cohorts(self._gate, self._trial, self._now_seconds - seconds)
         ):

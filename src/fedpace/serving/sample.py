@@ -28,7 +28,7 @@ from fedpace.serving.state import (
 _UNHEARD_SHARE, _STRICT_MARGIN, _LENIENT_MARGIN = 0.08, 0.65, 0.25
 _MIN_STRATUM_SHARE = 0.05
 _OVERDUE_RATIO = 2.0  # Of the longest latency so far.
-_MOST_UNHEARD_SHARE, _AGREEING_UNHEARD_SHARE = 0.2, 0.5  # The same for the other `Coverage`s.
+_AGREEING_UNHEARD_SHARE = 0.5  # The same for `Coverage.FAST`.
 # Requests that are older than nearly all latencies are lost, unless there are too many for chance.
 _USUAL_LATENCY_SHARE, _MIN_LATENCY_COUNT, _LOST_MARGIN = 0.95, 48, -0.6
 # So many unanswered requests in a row, of at most this share of the validators, are left out.
@@ -42,7 +42,6 @@ class Coverage(enum.Enum):
     """Whose reports a sample waits for."""
 
     ALL = enum.auto()
-    MOST = enum.auto()
     FAST = enum.auto()  # It needs `do_slow_devices_agree`.
 
 
@@ -71,7 +70,6 @@ def select_sample(
     weights = _compute_weights(trial, invitations)
     unheard_share = {
         Coverage.ALL: _UNHEARD_SHARE,
-        Coverage.MOST: _MOST_UNHEARD_SHARE,
         Coverage.FAST: _AGREEING_UNHEARD_SHARE if is_validation else 1 - fleet.fast_share,
     }[coverage]
     lost_seconds = now_seconds - _get_usual_latency(gate, trial, fleet)

@@ -74,6 +74,10 @@ class GateBase(StoredState):
     def list_summaries(self) -> list[TrialSummary]:
         return self.summaries
 
+    def list_retained(self) -> list[Candidate]:
+        """Return the versions besides `list_candidates` whose weights the gate needs."""
+        return []
+
 
 class HoldCause(enum.StrEnum):
     """Why the newest inference weights are not served. The last six are a trial's result."""
@@ -149,6 +153,7 @@ class Comparison(StoredState):
     request_limit: int  # It grows while more reports could decide.
     max_request_count: int
     start_update_count: int
+    start_level: float | None = None  # `LossLevel.mean`, if it had enough losses.
     invitations: dict[str, Invitation] = {}  # In the order of the requests.
     arm_counts: list[int] = msgspec.field(default_factory=lambda: [0] * len(PROBE_POSITIONS))
     report_count: int = 0
@@ -167,6 +172,7 @@ class Comparison(StoredState):
     metrics: dict[str, tuple[int, MetricsPair]] = {}
     # While it awaits them: the report count and the time before which no review could decide.
     metrics_review: tuple[int, float] | None = None
+    is_served_rounded: bool = False  # Release 0.2.0 served a compact form that is not exact.
 
 
 class GroupHistory(StoredState):
@@ -187,6 +193,14 @@ class LossLevel(StoredState):
     mean: float = 0.0
     variance: float = 0.0
     lowest: float | None = None  # Since the probes' losses last showed a gain.
+    claimed_gain: float = 0.0  # By how much accepted gains have lowered `lowest`.
+    start_seconds: float | None = None  # Of the first version that it has seen.
+    reference: float | None = None  # `mean` at the time of the served weights.
+
+
+class QueuedCandidate(StoredState):
+    candidate: Candidate
+    loss_count: int = 0  # Of the ordinary updates on its version and later ones.
 
 
 class ServingGate(GateBase):
@@ -199,6 +213,12 @@ class ServingGate(GateBase):
     diverged_version: int = -1  # Updates from the versions up to it get the weight 0.
     next_evidence: Evidence = Evidence.VALIDATION  # Of the next trial, as of the last version.
     served_time_seconds: float = 0.0  # When the served weights last changed.
+
+    # For `loss_review.py`. Once it has served later weights, `baseline` has the last measured ones.
+    baseline: Candidate | None = None
+    trust_end_seconds: float = 0.0
+    queue: list[QueuedCandidate] = []  # Oldest first.
+    queued_seconds: float = 0.0  # When the last one joined it.
 
     # What earlier trials imply for the next one.
     strictness: int = INITIAL_STRICTNESS  # From 0 to MAX_STRICTNESS.
@@ -244,6 +264,9 @@ class ServingGate(GateBase):
     last_trial_seconds: float | None = None
     next_trial_seconds: float = 0.0  # Before this, only `maximum_interval_seconds` starts one.
     budget_time_seconds: float = -1e18  # When `max_reports_per_hour` has paid for all requests.
+
+    def list_retained(self) -> list[Candidate]:
+        return [item.candidate for item in self.queue] + ([self.baseline] if self.baseline else [])
 
     def get_open_trial(self) -> Comparison | None:
         return self.trial

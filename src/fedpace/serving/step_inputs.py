@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 from fedpace.ledger.records import Evidence, StoredWeights
 from fedpace.ledger.state import Metadata
+from fedpace.serving.loss_review import get_baseline
 from fedpace.serving.requests import can_probe
 from fedpace.serving.state import SlowClasses
 
@@ -33,7 +34,7 @@ def get_step_inputs(metadata: Metadata) -> StepInputs:
     if (trial := gate.get_trial(Evidence.PROBES)) is not None:
         probe_trial = ProbeTrial(
             trial.number,
-            metadata.inference,
+            get_baseline(metadata).weights,
             trial.candidate.weights,
             gate.next_arm,
             trial.slow_classes,

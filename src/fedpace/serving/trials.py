@@ -1,7 +1,7 @@
 """A trial's life: its start, its requests, its reviews, and what its decision changes.
 
-Invariants: the open trial compares a later version with the served one, and a decision never
-changes. A trial of probes starts and ends only in records that invalidate a running step.
+Invariants: the open trial compares a later version with `loss_review.get_baseline`, and a decision
+never changes. A trial of probes starts and ends only in records that invalidate a running step.
 """
 
 import math
@@ -12,10 +12,10 @@ from fedpace.ledger.records import Decision, DecisionReason, Evidence
 from fedpace.ledger.settings import ValidationSettings
 from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.rollout import channels
-from fedpace.serving import budget, groups, requests
+from fedpace.serving import budget, groups, loss_review, requests
 from fedpace.serving.fleet import FleetView, describe_fleet
-from fedpace.serving.history import MAX_DECISION_COUNT, MAX_SUMMARY_COUNT, REASONS_WITHOUT_RESULT
-from fedpace.serving.loss_level import record_claimed_gain
+from fedpace.serving.history import MAX_SUMMARY_COUNT, REASONS_WITHOUT_RESULT, append_decision
+from fedpace.serving.loss_level import are_losses_serving, get_level, record_claimed_gain
 from fedpace.serving.probe_review import ProbeReviewer
 from fedpace.serving.review import Review, get_request_limits, record_loss_tail
 from fedpace.serving.sample import Coverage, do_slow_devices_agree
@@ -35,9 +35,6 @@ _MAX_LATE_INVITATION_COUNT = 1024
 _LOST_SHARE_PRIOR_COUNT, _LOST_SHARE_WINDOW = 32, 128  # Requests.
 # Of `report_timeout_seconds`. Firmware without deadlines runs a whole job for a probe.
 _PROBE_TIMEOUT_RATIO = 6
-# With such a gain, `Coverage.MOST` suffices. The loss of the devices that it omits would have to
-# rise by about twice the fleet's mean to cancel it.
-_LARGE_GAIN_RATIO = 0.5
 _REASONS_WITH_GROUP = (DecisionReason.GROUP_WORSE, DecisionReason.OUT_OF_BOUNDS)
 _STRONG_SCORE, _OVERWHELMING_SCORE = -4.0, -6.0  # In standard errors.
 
@@ -51,6 +48,12 @@ def start_trial_if_due(metadata: Metadata, evidence: Evidence) -> None:
     gate, now_seconds = metadata.serving, metadata.time_seconds
     if gate.candidate is None or not requests.can_start_trial(metadata, evidence, now_seconds):
         return
+    if evidence == Evidence.PROBES and are_losses_serving(gate):
+        # The newest candidate is too close to the served weights, so the trial verifies those.
+        candidate = Candidate(metadata.inference_version, metadata.inference)
+    else:
+        candidate, gate.candidate, gate.baseline = gate.candidate, None, None
+    baseline = loss_review.get_baseline(metadata)
     oldest_seconds = now_seconds - metadata.settings.validation.validator_timeout_seconds
     gate.groups = {
         name: item for name, item in gate.groups.items() if item.time_seconds >= oldest_seconds
@@ -59,13 +62,15 @@ def start_trial_if_due(metadata: Metadata, evidence: Evidence) -> None:
     gate.trial = Comparison(
         gate.trial_count,
         evidence,
-        gate.candidate,
-        metadata.inference_version,
+        candidate,
+        baseline.version,
         now_seconds,
         *limits,
         gate.update_count,
+        get_level(gate.loss_level),
+        is_served_rounded=baseline.weights.compact is not None,
     )
-    gate.candidate, gate.trial_count = None, gate.trial_count + 1
+    gate.trial_count += 1
 
 
 def review_trial_if_due(state: LedgerState, evidence: Evidence) -> None:
@@ -100,10 +105,19 @@ def review_trial_if_due(state: LedgerState, evidence: Evidence) -> None:
         return
     decision = _end_trial(metadata, trial, review.reason, review)
     _learn_from_trial(gate, trial, decision, review)
-    if decision.reason == DecisionReason.ACCEPTED:
+    if decision.reason != DecisionReason.ACCEPTED:
+        gate.baseline, gate.trust_end_seconds = None, 0.0
+        return
+    if fleet.has_losses and (review.has_slope_gain or gate.baseline is not None):
+        loss_review.trust_losses(metadata)
+    if trial.candidate.version > metadata.inference_version:
         serve_candidate(metadata, trial.candidate)
-        if gate.candidate and gate.candidate.weights.digest == metadata.inference.digest:
-            gate.candidate = None
+        if gate.baseline is None:  # Otherwise the losses have served weights at a later level.
+            gate.loss_level.reference = trial.start_level
+    is_superseded = trial.candidate.version < metadata.inference_version
+    gate.baseline = trial.candidate if is_superseded else None
+    if gate.candidate and gate.candidate.weights.digest == metadata.inference.digest:
+        gate.candidate = None
 
 
 def cancel_trial(metadata: Metadata) -> None:
@@ -112,6 +126,7 @@ def cancel_trial(metadata: Metadata) -> None:
     if gate.trial is not None:
         _end_trial(metadata, gate.trial, DecisionReason.CANCELLED, Review())
     gate.candidate, gate.next_arm, gate.should_restore = None, None, False
+    gate.baseline, gate.queue, gate.trust_end_seconds = None, [], 0.0
 
 
 def restart_gate(metadata: Metadata) -> None:
@@ -126,6 +141,7 @@ def restart_gate(metadata: Metadata) -> None:
         history.changes.clear()
     groups.reset_accepted_changes(gate)
     budget.restart_age(gate)
+    budget.restart_probes(gate)
 
 
 def _review_trial(
@@ -154,19 +170,7 @@ def _review_trial(
         is_final = is_harm_measured or lacks_only_losses or fleet.are_slow_devices_alike
         if review.reason in (None, DecisionReason.ACCEPTED, DecisionReason.CANCELLED) or is_final:
             return review
-    elif is_probed:
-        review = create_reviewer(Coverage.MOST).review_evidence()
-        if review.reason == DecisionReason.ACCEPTED and _is_gain_large(review):
-            return review
     return complete
-
-
-def _is_gain_large(review: Review) -> bool:
-    if review.loss is None:
-        return False
-    return review.loss.estimate.difference < -_LARGE_GAIN_RATIO * abs(
-        review.loss.estimate.served_loss
-    )
 
 
 def _is_lost(state: LedgerState, evidence: Evidence, invitation: Invitation) -> bool:
@@ -212,8 +216,7 @@ def _end_trial(
     )
     summary = TrialSummary(decision, len(trial.invitations), overall, review.groups)
     gate.summaries = [*gate.summaries[1 - MAX_SUMMARY_COUNT :], summary]
-    gate.decisions = [*gate.decisions[1 - MAX_DECISION_COUNT :], decision]
-    gate.decision_count += 1
+    append_decision(gate, decision)
     gate.trial = None
     _keep_late_invitations(metadata, trial)
     return decision

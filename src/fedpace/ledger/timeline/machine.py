@@ -143,7 +143,7 @@ def observe_record(
     gate, counts = metadata.gate, timeline.decision_counts
     for decision in list_decisions(gate, sum(counts.values()), gate.decision_count):
         counts[decision.reason.value] = counts.get(decision.reason.value, 0) + 1
-        if decision.report_count:
+        if decision.report_count and decision.evidence != records.Evidence.LOSSES:
             _add_decision(metadata, timeline, decision)
 
 

@@ -16,6 +16,8 @@ from fedpace.serving.census.state import Census
 # The group's share of contacts over the others' at which an absence starts, and at which it ends.
 _START_RATIO, _END_RATIO = 0.4, 0.6
 _START_SCORE, _END_SCORE = 10.0, 6.0
+# A cohort's rate of contacts is that of its latest devices. It departs by missing this many.
+_DEPARTURE_DEVICE_COUNT, _MISSED_CONTACT_COUNT = 12, 5
 _FIRST_WINDOW_DEVICE_COUNT, _MAX_WINDOW_COUNT = 16, 12
 # A gateway may hold a group's updates and forward them together, which shows in their delays.
 _WINDOW_DELAY_RATIO = 2.0
@@ -47,6 +49,23 @@ def find_absent_devices(census: Census, now_seconds: float) -> Mask | None:
     clusters, is_seen = sources[deficit.table_index]
     is_absent: Mask = np.isin(clusters, deficit.clusters) & ~is_seen
     return is_absent
+
+
+def has_cohort_departed(census: Census, since_seconds: float) -> bool:
+    """Return whether a declared cohort's contacts stopped after `since_seconds`, but not others'.
+
+    This is known long before `find_absent_devices` has enough evidence, and is wrong more often.
+    """
+    rows = get_rows(census)
+    rows = rows[np.argsort(-rows["seen_seconds"], kind="stable")]
+    for cohort in range(1, len(census.cohorts)):
+        indexes = np.flatnonzero(rows["cohort"] == cohort)[:_DEPARTURE_DEVICE_COUNT]
+        if len(indexes) == _DEPARTURE_DEVICE_COUNT:
+            first, last = indexes[[0, -1]].tolist()
+            is_missed = first * (len(indexes) - 1) >= _MISSED_CONTACT_COUNT * (last - first)
+            if is_missed and rows["seen_seconds"][first] > since_seconds:
+                return True
+    return False
 
 
 def _list_windows(seen_ages: Float64Array) -> Float64Array:

@@ -1,0 +1,109 @@
+"""Between trials of probes, the losses of ordinary updates serve candidates."""
+
+import numpy as np
+import pytest
+from msgspec.structs import replace
+
+from fedpace.ledger import records
+from fedpace.ledger.snapshot import encode_snapshot
+from fedpace.serving.census import panel
+from fedpace.serving.census.absence import has_cohort_departed
+from fedpace.serving.census.state import Census
+from tests.policy.properties.fleets import ControlledFleet
+from tests.policy.properties.quadratic_task import QuadraticTask
+from tests.support.validation import replay_log
+
+
+class SwitchableTask(QuadraticTask):
+    """Each update is multiplied by `sign`."""
+
+    sign = 1
+
+    def __init__(self, reporting):
+        super().__init__(0, reporting, distance=10.0, noise=1.0)
+
+    def train(self, jobs):
+        return [item._replace(delta=self.sign * item.delta) for item in super().train(jobs)]
+
+
+class BusyFleet(ControlledFleet):
+    _TICK_SECONDS, _DEVICE_COUNT, _RUNNING_JOB_COUNT = 2.0, 1000, 60
+
+
+def list_decisions(fleet, evidence):
+    publications = (item for item in fleet.log if isinstance(item, records.PublicationRecord))
+    return [
+        item for record in publications for item in record.decisions if item.evidence == evidence
+    ]
+
+
+@pytest.fixture
+def fleet():
+    """The losses have just served a candidate."""
+    fleet = BusyFleet(SwitchableTask("loss"))
+    for _ in range(200):
+        fleet.run_ticks(10)
+        if fleet.state.gate.baseline is not None:
+            return fleet
+    raise AssertionError("the losses served no candidate in 2,000 ticks")
+
+
+def test_trials_verify_the_weights_that_the_losses_have_served(fleet):
+    baseline = fleet.state.gate.baseline
+    assert baseline.version < fleet.state.inference_version
+    assert baseline.version in fleet.state.list_live_inference()
+    losses = fleet.run_ticks(1500)
+    assert (losses / np.minimum.accumulate(losses)).max() <= 1.05
+    served = {item.candidate_version for item in list_decisions(fleet, "losses")}
+    verified = [
+        item for item in list_decisions(fleet, "probes") if item.candidate_version in served
+    ]
+    assert verified[0].served_version < verified[0].candidate_version
+    assert verified[0].candidate_loss < verified[0].served_loss
+    state, _ = replay_log(fleet, fleet.log)
+    assert encode_snapshot(state)[0] == encode_snapshot(fleet.state)[0]
+
+
+def test_rising_losses_serve_no_harmful_candidate(fleet):
+    fleet._task.sign = -1
+    losses = fleet.run_ticks(300)
+    assert fleet._task.evaluate(fleet.read_checkpoint().inference).loss > 1.5 * losses[-1]
+    assert (losses / np.minimum.accumulate(losses)).max() <= 1.05
+
+
+def test_losses_serve_nothing_after_a_rollback_until_a_trial_gains(fleet):
+    fleet.roll_back(fleet.state.versions[fleet.state.inference_version])
+    assert fleet.state.gate.list_retained() == []
+    version = fleet.state.inference_version
+    while fleet.state.inference_version == version and fleet.get_time() < 86400:
+        fleet.run_ticks(1)
+    assert fleet.state.gate.decisions[-1].evidence == "probes"
+
+
+@pytest.mark.parametrize(
+    ("table", "fields"),
+    [("rollout", {"promotion": "manual"}), ("validation", {"mode": "required"})],
+)
+def test_losses_bypass_neither_a_promotion_nor_required_validation(fleet, table, fields):
+    settings, version = fleet.state.settings, fleet.state.inference_version
+    settings = replace(settings, **{table: replace(getattr(settings, table), **fields)})
+    assert fleet.apply_record(records.SettingsRecord(fleet.state.control_epoch, settings))
+    fleet.run_ticks(300)
+    assert fleet.state.inference_version == version
+
+
+def test_only_trials_serve_a_fleet_without_losses():
+    fleet = BusyFleet(SwitchableTask("nothing"))
+    fleet.run_ticks(1000)
+    assert fleet.state.inference_version > 0
+    assert list_decisions(fleet, "losses") == []
+
+
+@pytest.mark.parametrize(("later_count", "expected"), [(8, False), (24, True)])
+def test_declared_cohort_departs_once_it_has_missed_several_contacts(later_count, expected):
+    census = Census()
+    for index in range(100 + later_count):
+        cohort = "north" if index % 4 == 3 and index < 100 else ""
+        panel.record_profile(census, index, cohort, False, float(index))
+    assert has_cohort_departed(census, 0.0) == expected
+    assert not has_cohort_departed(census, 100.0)
