@@ -19,7 +19,12 @@ from fedpace.serving.estimates import (
     limit_loss,
     pool_changes,
 )
-from fedpace.serving.loss_level import compute_fleet_loss, has_data_changed, has_level_risen
+from fedpace.serving.loss_level import (
+    compute_fleet_loss,
+    has_data_changed,
+    has_heavy_tail,
+    has_level_risen,
+)
 from fedpace.serving.review import (
     ABSENCE_RATIO,
     MAX_GROWTH_RATIO,
@@ -208,6 +213,8 @@ class ProbeReviewer(Reviewer):
         if not self._has_slope_gain(slopes):
             review.change_ratio = compute_change_ratio(loss.unlimited, scale)
             return self._is_harmless(loss.unlimited, loss.pessimistic, scale)
+        if has_heavy_tail(self._gate):  # The slopes limit those devices' influence.
+            return False
         review.change_ratio = compute_change_ratio(pooled, 1.0)
         if pooled.get_upper_bound(WORSE_NORMAL_VALUE) < 0:
             self._confirm_slopes(slopes, -pooled.value * scale)
