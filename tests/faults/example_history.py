@@ -57,6 +57,7 @@ from tests.faults.scenario import (
     LIBRARY_GUARANTEE,
     METRIC_GUARANTEE,
     MINIMUM_DEVICE_GUARANTEE,
+    PROBE_GUARANTEE,
     PRUNING_GUARANTEE,
     REBUILD_GUARANTEE,
     SIGNATURE_GUARANTEE,
@@ -353,7 +354,23 @@ def create_pinned_history() -> History:
     return history
 
 
+def create_probed_history() -> History:
+    """Version 1 is a probe. Version 2 applies its one update, which accepts version 1."""
+    history = create_history()
+    decisions = [LedgerDecision(99, 1, "accepted", 0, "probes", slope_count=1)]
+    history.records = [
+        LedgerRecord("publication", entry=LedgerEntry(1, (99, 0))),
+        LedgerRecord("publication", entry=LedgerEntry(2)),
+        LedgerRecord("publication", entry=LedgerEntry(3), decisions=decisions),
+    ]
+    for request in history.requests:
+        if request.response.inference_version is not None:
+            request.response.inference_version = int(request.start >= 20)
+    return history
+
+
 HISTORY_VARIANTS = {
+    PROBE_GUARANTEE: create_probed_history,
     SLOW_NODE_GUARANTEE: create_slow_node_history,
     VOTER_GUARANTEE: create_voter_loss_history,
     **dict.fromkeys(

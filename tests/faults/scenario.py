@@ -34,6 +34,7 @@ DOMAIN_GUARANTEE, REBUILD_GUARANTEE = 33, 34
 SLOW_NODE_GUARANTEE, VOTER_GUARANTEE = 36, 37
 JOB_GUARANTEE, MINIMUM_DEVICE_GUARANTEE, AUDIT_GUARANTEE = 39, 40, 41
 SIGNATURE_GUARANTEE, THRESHOLD_GUARANTEE, METRIC_GUARANTEE = 42, 43, 44
+PROBE_GUARANTEE = 45
 INITIAL_MAX_STALENESS = 20
 # The resolution deadline is maximum_interval_seconds plus this.
 DEADLINE_MARGIN_SECONDS = 15.0
@@ -193,6 +194,8 @@ def create_cluster(scenario: Scenario, directory: Path, seed: int) -> Cluster:
     # As 7 does, it needs the whole history.
     if any(item.validator_fraction for item in scenario.workloads) and 7 in run.guarantees:
         run.guarantees.append(GATE_GUARANTEE)
+    elif 7 in run.guarantees and not scenario.has_operator:  # It would change the policy.
+        run.guarantees.append(PROBE_GUARANTEE)
     operator = Operator(installation, run, seed, scenario.status_timeout_seconds)
     cluster = Cluster(directory, run, operator, network, seed)
     if scenario.is_isolated:

@@ -432,6 +432,10 @@ DOCTORED_HISTORIES: list[tuple[int, str, Change]] = [
     (44, "wrong count", change_sums(1, 3, digits_0=5)),
     (44, "served weights counted twice", change_sums(0, 3, served=3)),
     (44, "not in the ledger", lambda history: history.records.pop(0)),
+    (45, "served before its trial ended", change_offer(15, "o", 1)),
+    (45, "accepted version withheld", change_offer(25, "o", 0)),
+    (45, "untested version served", change_offer(35, "o", 3)),
+    (45, "accepted without an update from a probe", remove_row("c")),
     (35, "pin lost", change_response("check_in", 45, inference_version=5)),
     (35, "pin of an older version", change_response("check_in", 42, inference_version=3)),
     (35, "training stopped", lambda history: set_fields(history.run.events[-1], end=43.5)),
@@ -672,14 +676,8 @@ def test_receipts_must_confirm_a_probe_whose_record_was_pruned(weight: float) ->
 def test_probes_accept_only_with_their_updates_and_before_devices_validate(
     request_index: int, slope_count: int, is_correct: bool
 ) -> None:
-    """Version 2 applies the one update from the probe, and so decides the trial."""
-    history = create_history()
-    decisions = [LedgerDecision(99, 1, "accepted", 0, "probes", slope_count)]
-    history.records = [
-        LedgerRecord("publication", entry=LedgerEntry(1, (99, 0))),
-        LedgerRecord("publication", entry=LedgerEntry(2)),
-        LedgerRecord("publication", entry=LedgerEntry(3), decisions=decisions),
-    ]
+    history = HISTORY_VARIANTS[45]()
+    history.records[2].decisions[0].slope_count = slope_count
     history.records.insert(request_index, LedgerRecord("validation_request"))
     violations = CHECKS[28](Evidence(history)).violations
     assert any("probes" in item for item in violations) != is_correct

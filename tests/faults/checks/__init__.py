@@ -68,6 +68,7 @@ CHECKS: dict[int, Callable[[Evidence], Verdict]] = {
     42: signatures.check_signatures,
     43: detection.check_thresholds,
     44: detection.check_metric_sums,
+    45: validation.check_probe_gate,
 }
 
 

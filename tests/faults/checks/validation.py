@@ -1,4 +1,4 @@
-"""Guarantee 28: the devices' validation reports decide which versions are served."""
+"""Guarantees 28 and 45: validation reports, or else probes, decide which versions are served."""
 
 import bisect
 import itertools
@@ -44,6 +44,22 @@ def check_validation_gate(evidence: Evidence) -> Verdict:
             _check_probe_decision(evidence, verdict, decision, version)
     if CHANNEL_GUARANTEE not in evidence.run.guarantees:  # That check knows each device's offer.
         _check_offers(evidence, verdict, decisions, invitations)
+    return verdict
+
+
+def check_probe_gate(evidence: Evidence) -> Verdict:
+    """45. Without validators or a hook, the default policy serves only what probes accepted."""
+    verdict = Verdict()
+    for version, decision in list_decisions(evidence):
+        _check_probe_decision(evidence, verdict, decision, version)
+    # The version before the one that logs a decision has made it.
+    acceptances = [(0, 0), *((version - 1, offer) for version, offer in list_acceptances(evidence))]
+    for request in evidence.requests:
+        version, offer = request.response.version or 0, request.response.inference_version
+        if offer is not None and version + 1 in evidence.versions:
+            _, expected = acceptances[bisect.bisect(acceptances, (version, math.inf)) - 1]
+            message = "the served version is not the last that probes accepted"
+            verdict.require(offer == expected, message, request, expected)
     return verdict
 
 
