@@ -75,6 +75,7 @@ Each file records one design decision: the problem, every option with its number
 - [The device protocol](device-protocol.md)
 - [The etcd start gate](etcd-start-gate.md)
 - [The fault harness](fault-harness.md)
+- [The promises of release 0.4.0, against the checks of recorded histories](promise-check-0.4.0.md)
 - [The HTTP server](http-server.md)
 - [The ledger log](ledger-log.md)
 - [The policy's task suite and its baselines](policy-suite.md)

@@ -46,21 +46,24 @@ For a while a crash was dated from its failpoint. That exempted every node, and 
 
 ## The harness of release 0.4.0, against that of `c518c5e`
 
-Listed by the author of these changes (a model), from `git diff c518c5e -- tests/faults`. They await a non-author's check.
+By a tester (a model) who wrote none of these changes, from the differences to `9d7aaed` and `c518c5e`.
 
-| Change | Against `c518c5e` |
-|---|---|
-| `Downtime`, `_is_lost_in_crash` and their test are deleted. The clause for crashes under 50 ms old was already gone in 0.3.0 | Check 12 has no exemption that it lacked then. It is stricter in counting timeouts after the load |
-| A process stops at a failpoint, and is killed inside the logged fault | A fault starts when the harness notices it, as then. The process is frozen instead of dead until then: about 10 ms, or for the rest of a trigger's own fault. Its open requests are now reset inside the fault instead of just before it, as with `kill_node` |
-| `crash_during_cleanup` chooses its node before it arms the failpoint | The same random draws and faults |
-| Check 28 takes a report after an `ignored` one as the first only if a `resume` command overlapped the two. In 0.3.0 any overlap with a pause sufficed | **The one remaining exemption.** The earlier check failed correct behaviour there: a pause ignores reports, so the next is the first that the ledger gets |
-| The operator's random rollbacks pass `--no-pin` | The behaviour that checks 18, 24 and 28 always examined. With a pin they would lose their evidence after the first rollback |
-| Check 9 requires the weight 0 of each update whose base the ledger marks as a probe, and compares only the others. Check 29 requires a probe's deadline of 1 ms on exactly those versions; where the record was pruned, all replies for a version must agree | New behaviour. Every other update and reply is checked as before |
-| Check 28 applies its rules on reports only to trials of validators, which must also supply its evidence. A trial of probes may accept nothing once devices validate | New behaviour, with a rule of its own |
-| New: scenarios `pin` and `certificates`, and check 35. `pin` omits check 28, which requires that accepted versions are served | Additions |
-| Reports show steal time, a node's log shows the progress of its restoration, and an unexpected exit shows the kernel's count of kills for lack of memory | Diagnostics, which no check reads |
-
-Unchanged since 0.3.0, and no looser: check 8's tolerance is at most the earlier one, and `pool_full` is a true cause of `disk_full` only in the new fault of that name. No limit, workload or seed changed.
+| Change | Verdict | Now |
+|---|---|---|
+| `unusable_voters.full_disk` blocked the third voter's ports instead of killing it | Weakened: it hid a loss of availability against release 0.3.0 | Restored. It failed, and the system was fixed. The variant is `full_disk_with_vote` |
+| `catch_up` and `damaged_snapshot` lost their long pause, and the partition covered only etcd's ports | Weakened, likewise | Restored. `catch_up` failed, and the system was fixed. The variants are deleted, since a silent voter now keeps its vote |
+| Their lag counts from the leader's index after 10 s, instead of adding 1,500 entries | Not weakened. Both fail unless the member needed a snapshot | Kept |
+| `full_disk_cold_start` was unchanged, but its lagging voter is now removed | It no longer had three voters | It runs with and without that vote |
+| Check 28 skipped a probe's decision, and let probes accept for two versions after the first validation request | Weakened | The counts must not exceed the probes' updates, and an acceptance needs a result and must precede that request. Check 45 covers fleets without validators |
+| `pin` and `channels` omitted check 28 | A gap | Both have it. Only its rule that an accepted version is served at once gives way to 35 and 38 |
+| With channels, check 10 compared only each device with itself | Weakened, since 38 compared only the devices that can never be in the canary | 38 requires each device's exact version, in an order that all answers agree with |
+| Check 29 took a pruned version for a probe if its first reply said so | Weakened: a wrong deadline of 1 ms passed | The receipts of that version's updates must have the weight 0 |
+| Check 9 requires the weight 0 of an update from a probe, and compares only the others | Not weakened. The ledger says which are probes | Kept |
+| The operator's random rollbacks pass `--no-pin` | Not weakened: that is the rollback of both earlier releases. But the default met only two kinds of fault | Kept. `administration.*` rolls back with the default at random times |
+| A process stops at a failpoint and is killed inside the logged fault, and `Downtime` is deleted | Stricter: check 12 has one exemption fewer. `crash_during_cleanup` keeps its random draws | Kept |
+| Check 28 takes a report after an `ignored` one as the first only if a `resume` overlapped the two | Stricter than 0.3.0, and necessary: a pause ignores reports | Kept |
+| A node counts as restored only with three voters | Not weakened. It has the same 90 s for more | Kept |
+| The loss of a voter that the cluster replaces excuses no stall | Stricter | Kept |
 
 ## Other tests that the new gate had loosened
 

@@ -1,0 +1,48 @@
+# The promises of release 0.4.0, against the checks of recorded histories
+
+By a tester (a model) who wrote none of the product. The sources are the brief and the manual. The numbers are those of the [guarantees](../docs/reference/guarantees.md), and the runs are in [their own entry](fault-runs-0.4.0.md).
+
+## Covered before
+
+The brief's five promises and their failures at scale (1 to 17), resumed uploads, retention, credentials, imports, the hook, validation, scheduling, pins, and the repair of nodes, voters and sites (18 to 37).
+
+## Gaps that were closed
+
+Each check has falsified histories in `tests/faults/test_checks.py`. The scenarios `administration.*` run them while five administrators act at once, each command with its own token.
+
+| Promise | Check | Method |
+|---|---|---|
+| Shares and labels select exactly their devices. A device stays in a release, and none gets a lower version. Aborts, pins and rollbacks reach all. The publisher releases only accepted versions, stage by stage, and never while pinned | 38, rewritten | Check-ins must be linearizable against a model of the manual's rules. The earlier check let any labelled device have the canary, and none need it |
+| Jobs have the configuration in force. An excluded device waits, does not validate, and its updates are rejected | 39, 12 | The same model |
+| A version has `minimum_device_count` devices, and a rejection lacked them until its deadline | 40, 12 | The same model |
+| Each confirmed change is listed once with its actor, also after pruning | 41 | Commands, records and `fedpace audit` are matched by token |
+| Served weights and thresholds are signed, with one key | 42 | Verified from the protocol's text |
+| Accepted weights have their own threshold, at the configured rate | 43 | Each digest has its own range of scores |
+| A report is summed at most once | 44 | Each report adds to its own digit of the counters |
+| Without validators, only what probes accepted is served | 45 | In every scenario without validators and operator |
+
+## Defects found
+
+| Defect | Result |
+|---|---|
+| A label change did not void a running step. Its version applied updates of newly excluded devices, and rejected others as `forbidden`: 620 false rejections among 54,000 updates | Fixed |
+| After a lost response, a label change or a revocation was listed twice. A command that repeated its first request showed it; no crash in the runs hit that moment | Fixed |
+| `revoke` replaced a personal `admin.token` by the default one if the directory had `root.key` | Fixed |
+| A voter that had been paused for a minute was removed, so a crash of the leader after its return stopped the service | Fixed for 300 s of silence without a spare node |
+| Lost validation requests hold a trial | See [the runs](fault-runs-0.4.0.md#lost-validation-requests) |
+
+Two first versions of the checks were wrong. A rejected candidate's sums can have fewer reports than its decision, so 44's lower bound applies only to acceptances. And several trials can have the same weights, so reports are numbered by digest.
+
+## Still without a check of a recorded history
+
+| Promise | Other evidence |
+|---|---|
+| The model improves, and does not get worse after bursts, outages or faulty firmware. The recorder's updates are noise | Simulations in `tests/policy` and `tests/serving`, and the benchmarks |
+| A stage's duration, an abort for failures or losses being due, `minimum_inference_version`, and selectors that combine a share with labels | `tests/rollout` |
+| Bounds on metrics, sums by label, and a threshold's refresh | `tests/detection` |
+| Audit entries of pauses, members, key rotations and history reads, and across an import | Tests without faults |
+| Counts of job failures and refusals, and the rest of the status | They are documented as approximate |
+| The C client, and the clients' own verification of signatures | `tests/client` |
+| Rolling upgrades | `tests/compatibility` |
+
+The checks take the first three nodes for the voters when they decide whether a quorum was lost. With more nodes and after a replacement, they can therefore excuse a stall wrongly, or report one wrongly.
