@@ -123,3 +123,60 @@ Source `56c2dfdf`, seed 1, eight at a time on 26 cores, beside other work. **34 
 | `future_clock.cluster`, `future_clock.embedded` | 12 | 31, 32% | |
 | `moved_voters` | 12: 1.1% | 34% | |
 | `lost_validations` | Its own minimum: 22 trials after a lost request, of 33 | 25% | Not examined. The gate's handling of lost requests has changed |
+
+## The scenarios with cores of their own
+
+Source `35832b17`, seed 1. Nine ran at 26 to 44% steal time, and the four that failed ran again with less.
+
+| Scenario | At 26 to 44% | Again | Steal time | Acknowledged |
+|---|---|---|---|---|
+| `sites.two`, `sites.three`, `twelve_nodes`, `voters.six_losses`, `successive_losses` | Passed | | | |
+| `failover` | **Failed** time limits | Passed | 2% | 31,750 |
+| `overload` | **Failed** time limits | Passed | 1% | 10,022 |
+| `sites.distant` | **Failed** 33, with a gap of 4.9 s | Passed | 10% | 12,121 |
+| `slow_nodes` | **Failed** 36: a throttled node kept etcd's leadership, and the p99 was 1.6 s against a limit of 0.73 s | **Failed** 36 in its first fault, slow fsyncs on etcd's leader: the p99 was 1.83 s, against 0.12 s before. The leadership took over 10 s to move | 20% | 3,293 |
+
+## The independent tester's runs
+
+Every run is listed, with seed 1, on six cores of a machine whose other cores were saturated. Two scenarios ran at a time unless the table says otherwise. That saturates those cores at 300 sessions/s: in `channels`, the median check-in took 1 s. The source is that of `src/`. No check found a lost or changed acknowledged update.
+
+| Source | Scenario | Steal time | Faults | Acknowledged | Result |
+|---|---|---|---|---|---|
+| `35832b17` | `unusable_voters.catch_up`, restored | 6% | 2 | 22,721 | **Failed:** the paused voter was removed, so nothing was published until the killed leader returned |
+| `35832b17` | `unusable_voters.full_disk`, restored | 1% | 4 | 13,569 | **Failed:** no start within 60 s |
+| `35832b17` | `unusable_voters.damaged_snapshot`, with the long pause, allowing for a removal | 4% | 9 | 65,714 | Passed |
+| `35832b17` | `lost_validations`, as one of three | 2% | 9 | 29,240 | **Failed** its minimum, with 10 trials of 33; see [below](#lost-validation-requests) |
+| `35832b17` | `catch_up` with blocked ports, as one of three | 0% | 5 | 60,595 | **Failed** 12: 2.3% of the check-ins |
+| `35832b17` | `damaged_snapshot` with blocked ports, as one of three | 0% | 11 | 35,945 | **Failed** 12: 13% of the check-ins |
+| `35832b17` | `administration.nodes` for 50 s, as one of three | 3% | 3 | 8,486 | **Failed** 12 and 39 by [a defect](promise-check-0.4.0.md#defects-found), 41 and 44 by errors of the harness, and 18 and 40 for lack of evidence |
+| `35832b17` | `administration.nodes`, as one of three | 1% | 24 | 53,934 | **Failed** 12 and 39 by that defect, 44 by an error of the harness, and 12 with 2.8% of the check-ins |
+| `6ced49df` | `channels` | 3% | 5 | 18,611 | **Failed** 12: 1.2% of the check-ins |
+| `6ced49df` | `administration.pruning` | 3% | 3 | 10,426 | Passed |
+| `6ced49df` | `embedded_disk` | 0% | 13 | 9,906 | Passed |
+| `6ced49df` | `import` | 1% | 7 | 17,585 | Passed |
+| `6ced49df` | `future_clock.cluster` | 1% | 8 | 19,992 | Passed |
+| `6ced49df` | `future_clock.embedded` | 1% | 12 | 17,497 | Passed |
+| `6ced49df` | `moved_voters` | 6% | 5 | 19,688 | Passed |
+| `6ced49df` | `pin` | 1% | 4 | 25,447 | Passed |
+| `6ced49df` | `pruning` | 0% | 4 | 22,318 | Passed |
+| `6ced49df` | `erasure` | 2% | 12 | 29,481 | Passed |
+| `ce1defdf` | `administration.nodes` | 2% | 24 | 46,965 | Passed |
+| `ce1defdf` | `full_disk_cold_start.killed` | 2% | 8 | 41,892 | Passed |
+| `ce1defdf` | `unusable_voters.full_disk_with_vote` | 1% | 4 | 19,466 | Passed |
+
+In the runs of `35832b17`, each process also compiled the package at its start. Check 45 was also applied to the four repeated runs of the previous section, and passed.
+
+The author of the voters' fixes (a model) ran the restored scenarios on four cores:
+
+| Source | Scenario | Steal time | Faults | Acknowledged | Result |
+|---|---|---|---|---|---|
+| `6660403e` | `unusable_voters.full_disk` | 2% | 22 | 57,733 | Passed |
+
+### Lost validation requests
+
+The cause is in the product. A replay of the export shows two trials that crashes held open:
+
+- One request of 72 was unanswered, and the trial waited for slow devices for over 40 s, until a rollback cancelled it. The sample allows a share of 0.08 − 0.65/√n, which is under one request. Release 0.3.0's second sample ended this case.
+- The next had 147 reports for 171 requests, and 20 of the others were known to be lost. It stayed open for the last 108 s.
+
+Requests older than 95% of the latencies should count as lost. But the gate records a latency only once its request is `report_timeout_seconds` old, so it has none in the first 900 s.

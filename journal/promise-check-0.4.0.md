@@ -38,9 +38,10 @@ Two first versions of the checks were wrong. A rejected candidate's sums can hav
 | Promise | Other evidence |
 |---|---|
 | The model improves, and does not get worse after bursts, outages or faulty firmware. The recorder's updates are noise | Simulations in `tests/policy` and `tests/serving`, and the benchmarks |
+| Acceptances on reported losses, which the recorder does not send | `tests/serving` |
 | A stage's duration, an abort for failures or losses being due, `minimum_inference_version`, and selectors that combine a share with labels | `tests/rollout` |
 | Bounds on metrics, sums by label, and a threshold's refresh | `tests/detection` |
-| Audit entries of pauses, members, key rotations and history reads, and across an import | Tests without faults |
+| Audit entries of pauses, members, key rotations and history reads, and across an import | In part, `tests/server/test_audit.py` |
 | Counts of job failures and refusals, and the rest of the status | They are documented as approximate |
 | The C client, and the clients' own verification of signatures | `tests/client` |
 | Rolling upgrades | `tests/compatibility` |
