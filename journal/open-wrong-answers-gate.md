@@ -5,8 +5,8 @@
 | Case | Verdict | Evidence |
 |---|---|---|
 | +8% on `gated-mostly_slow`, with validation | Fixed | `tests/serving/test_loss_tails.py` |
-| +7% on `appliance-outage`, and +21% with probes | Fixed for declared cohorts | `tests/serving/test_outage_start.py` |
-| The same outage without cohorts | Two fixes failed | Below |
+| +7% on `appliance-outage`, and +21% with probes | Fixed for declared cohorts and labels | `tests/serving/test_outage_start.py` |
+| The same outage without either | Two fixes failed | Below |
 | Outage of a region of a few devices | Two fixes failed | Below, and [the census](census.md#small-regions) |
 | +37% with a wrong weight decay and no losses | Fixed in 39 of 40 seeds | `test_smaller_gain_of_the_others_counts_only_if_losses_can_refute_it` |
 | Local Adam without losses | Undecidable | `test_signs_of_gradients_without_losses_cannot_decide` |
@@ -46,7 +46,9 @@ In `appliance-outage`, the candidates are 20% worse ten minutes after the outage
 
 Now nothing is accepted while a cohort has missed four expected requests, for up to an hour. With probes, the peaks of seeds 1 to 3 went from 1.21, 1.20 and 1.00 to 1.00. A false alarm lasts until the cohort's next check-in, or costs one trial of probes. A cohort whose devices all check in at the same time delays gains until its next turn.
 
-**Without cohorts,** the loss rose 1.24 to 1.34 times (four seeds) if the outage began one hour after a cold start, and 1.02 and 1.05 times at hour 3. Two earlier alarms were scored on recorded runs, without acting on them; `experiments/outage_detectors.py` has both.
+**Labels** count too, from 5% of the requests on, with a higher limit if there are many. With labels instead of cohorts, the peaks of seeds 1 to 3 went from 1.19-1.31 to 1.00-1.01 with validation, and from 1.07-1.28 to 1.02-1.04 without. Between trials, the census's latest 2,048 contacts decide. With 512, the label left that window before the census had noticed the outage, and the loss rose 26%.
+
+**Without cohorts or labels,** the loss rose 1.24 to 1.34 times (four seeds) if the outage began one hour after a cold start, and 1.02 and 1.05 times at hour 3. Two earlier alarms were scored on recorded runs, without acting on them; `experiments/outage_detectors.py` has both.
 
 | Alarm | At hour 1 | Without an outage |
 |---|---|---|

@@ -4,7 +4,7 @@ Only validation reports are precise enough for the first two.
 """
 
 import math
-from collections import Counter, defaultdict
+from collections import defaultdict
 from collections.abc import Iterable
 
 from fedpace.ledger.settings import ValidationSettings
@@ -17,7 +17,6 @@ from fedpace.serving.estimates import (
 )
 from fedpace.serving.loss_level import compute_fleet_loss
 from fedpace.serving.state import (
-    Comparison,
     Estimate,
     GroupHistory,
     Invitation,
@@ -32,7 +31,6 @@ _OTHER_COHORTS, MAX_COHORT_COUNT = "cohort:*", 16
 _SPEED_CLASS_LIMITS = {"speed:fast": 1 / 60, "speed:medium": 1 / 6, "speed:slow": 1.0}
 _SLOWEST_CLASS = "speed:slow"
 GROUP_REPORT_COUNT = 6
-_MISSED_COUNT = 4  # Expected requests of a cohort. Chance explains none with a probability of 2%.
 _HISTORY_LENGTH, _MIN_HISTORY_LENGTH = 16, 3
 _WORSE_NORMAL_VALUE = 2.2
 _KEPT_GAIN_SHARE = 0.75  # Of `GroupHistory.best_change`.
@@ -136,30 +134,6 @@ def list_unclear_cohorts(
         ):
             names.append(name)
     return names
-
-
-def list_departed_cohorts(gate: ServingGate, trial: Comparison, since_seconds: float) -> list[str]:
-    """Return the cohorts whose requests stopped after `since_seconds`, while others' continued.
-
-    The census notices an outage only after many minutes, in which training forgets the cohort.
-    """
-    items = sorted(
-        (gate.late_invitations | trial.invitations).values(), key=lambda item: item.time_seconds
-    )
-    trial_counts = Counter(item.cohort_group for item in trial.invitations.values())
-    sample_count, counts, latest = 0, Counter[str | None](), {}
-    for item in items:
-        sample_count += not item.is_for_cohort
-        counts[item.cohort_group] += not item.is_for_cohort
-        if item.cohort_group is not None:
-            latest[item.cohort_group] = sample_count, item.time_seconds
-    return [
-        name
-        for name, (earlier_count, time_seconds) in sorted(latest.items())
-        if trial_counts[name] < GROUP_REPORT_COUNT <= counts[name]
-        and time_seconds > since_seconds
-        and counts[name] * (sample_count - earlier_count) >= _MISSED_COUNT * earlier_count
-    ]
 
 
 def are_slow_classes_improving(gate: ServingGate) -> bool:

@@ -10,13 +10,12 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedpace.ledger.records import Decision, DecisionReason, Evidence
-from fedpace.ledger.state import Metadata
+from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.rollout.channels import is_staged
 from fedpace.serving import requests
-from fedpace.serving.census.absence import has_cohort_departed
+from fedpace.serving.departures import has_group_departed
 from fedpace.serving.history import append_decision
 from fedpace.serving.loss_level import compute_level_error, is_rise_excluded
-from fedpace.serving.review import get_departure_seconds
 from fedpace.serving.state import Candidate, QueuedCandidate, ServingGate
 
 # A candidate waits for this many losses on later versions. The census gets that time too.
@@ -40,9 +39,9 @@ def count_later_losses(gate: ServingGate, base_versions: NDArray[np.int64]) -> N
         item.loss_count += int(np.count_nonzero(base_versions >= item.candidate.version))
 
 
-def review_losses(metadata: Metadata, *, has_lagging_statistics: bool) -> None:
+def review_losses(state: LedgerState, *, has_lagging_statistics: bool) -> None:
     """Serve the latest queued candidate that the losses allow, and queue the newest one."""
-    gate, now_seconds = metadata.serving, metadata.time_seconds
+    metadata, gate, now_seconds = state.metadata, state.metadata.serving, state.time_seconds
     if has_lagging_statistics or not _can_use_losses(metadata):
         gate.queue = []
         return
@@ -50,7 +49,7 @@ def review_losses(metadata: Metadata, *, has_lagging_statistics: bool) -> None:
     covered_count = sum(item.loss_count >= _LATER_LOSS_COUNT for item in queue)
     gate.queue = queue[max(covered_count - 1, 0) :]
     is_permitted = now_seconds < gate.trust_end_seconds and is_rise_excluded(gate.loss_level)
-    if covered_count and is_permitted and not _has_cohort_departed(metadata):
+    if covered_count and is_permitted and not has_group_departed(state):
         _serve_candidate(metadata, gate.queue.pop(0).candidate)
     is_due = now_seconds - gate.queued_seconds >= _INTERVAL_SHARE * _get_age_seconds(metadata)
     if gate.candidate is not None and is_due and len(gate.queue) < _MAX_QUEUE_LENGTH:
@@ -66,11 +65,6 @@ def _can_use_losses(metadata: Metadata) -> bool:
         and requests.has_default_policy(metadata)
         and requests.select_evidence(metadata) == Evidence.PROBES
     )
-
-
-def _has_cohort_departed(metadata: Metadata) -> bool:
-    seconds = get_departure_seconds(metadata.settings.validation)
-    return has_cohort_departed(metadata.census, metadata.time_seconds - seconds)
 
 
 def _serve_candidate(metadata: Metadata, candidate: Candidate) -> None:

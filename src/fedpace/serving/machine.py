@@ -72,7 +72,7 @@ def apply_publication(state: LedgerState, record: PublicationRecord, rows: Rows)
         trials.review_trial_if_due(state, evidence)
     if not metadata.settings.evaluation.hook:
         offer_candidate(metadata, Candidate(record.entry.version, record.entry.inference))
-    loss_review.review_losses(metadata, has_lagging_statistics=record.has_lagging_statistics)
+    loss_review.review_losses(state, has_lagging_statistics=record.has_lagging_statistics)
     if gate.trial is None:
         gate.next_evidence = requests.select_evidence(metadata)
         if gate.next_evidence == Evidence.PROBES and not record.has_lagging_statistics:

@@ -11,6 +11,7 @@ from fedpace.policy.registry import DEFAULT_NAMES
 from fedpace.serving import groups
 from fedpace.serving.census import coverage, panel
 from fedpace.serving.census.state import Trait
+from fedpace.serving.departures import list_label_groups
 from fedpace.serving.loss_level import has_training_diverged
 from fedpace.serving.state import Comparison, Invitation, get_invitation_key, get_probe_key
 
@@ -131,7 +132,12 @@ def needs_validator(
 ) -> bool:
     if get_invitation_key(trial.number, device_id) in trial.invitations:
         return False
-    is_awaited = groups.get_cohort_group(state.metadata.serving, cohort) in trial.awaited_cohorts
+    is_awaited = bool(trial.awaited_cohorts) and not set(trial.awaited_cohorts).isdisjoint(
+        [
+            groups.get_cohort_group(state.metadata.serving, cohort),
+            *list_label_groups(state, device_id),
+        ]
+    )
     return is_sampled(state, trial, device_id, now_seconds) or (
         is_awaited and len(trial.invitations) < MAX_INVITATION_COUNT
     )

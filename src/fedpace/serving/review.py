@@ -20,7 +20,6 @@ from fedpace.serving.estimates import (
     Mean,
 )
 from fedpace.serving.fleet import FleetView
-from fedpace.serving.groups import list_departed_cohorts
 from fedpace.serving.loss_level import has_heavy_tail
 from fedpace.serving.sample import (
     Coverage,
@@ -95,7 +94,7 @@ def get_request_limits(gate: ServingGate, evidence: Evidence, max_count: int) ->
 
 
 def get_departure_seconds(settings: ValidationSettings) -> float:
-    """Return for how long a declared cohort that has gone offline withholds candidates."""
+    """Return for how long a cohort or label that has gone offline withholds candidates."""
     return min(ABSENCE_RATIO * settings.report_timeout_seconds, settings.absence_timeout_seconds)
 
 
@@ -175,8 +174,6 @@ class Reviewer(abc.ABC):
         review = self._review
         if self._is_sample_sufficient():
             review.reason = self._judge_sample()
-        if review.reason == DecisionReason.ACCEPTED:
-            review.reason = self._judge_departures()
         if review.reason is None and self._is_outdated():
             review.reason = DecisionReason.CANCELLED
         if review.reason is None and self._is_expired:
@@ -188,16 +185,6 @@ class Reviewer(abc.ABC):
 
     @abc.abstractmethod
     def _judge_sample(self) -> DecisionReason | None: ...
-
-    def _judge_departures(self) -> DecisionReason | None:
-        """Accept unless a cohort has just gone offline. Only a validation can await its members."""
-        review, seconds = self._review, get_departure_seconds(self._settings)
-        if not (
-            names := list_departed_cohorts(self._gate, self._trial, self._now_seconds - seconds)
-        ):
-            return DecisionReason.ACCEPTED
-        review.wait_cause, review.awaited_cohorts = HoldCause.RARE_COHORT, names
-        return None if self._is_validation else DecisionReason.CANCELLED
 
     def _is_outdated(self) -> bool:
         return False

@@ -12,7 +12,7 @@ from fedpace.ledger.records import Decision, DecisionReason, Evidence
 from fedpace.ledger.settings import ValidationSettings
 from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.rollout import channels
-from fedpace.serving import budget, groups, loss_review, requests
+from fedpace.serving import budget, departures, groups, loss_review, requests
 from fedpace.serving.fleet import FleetView, describe_fleet
 from fedpace.serving.history import MAX_SUMMARY_COUNT, REASONS_WITHOUT_RESULT, append_decision
 from fedpace.serving.loss_level import are_losses_serving, get_level, record_claimed_gain
@@ -95,6 +95,7 @@ def review_trial_if_due(state: LedgerState, evidence: Evidence) -> None:
         now_seconds,
         has_statistics=any(item.role in ("statistic", "variance") for item in state.schema.tensors),
     )
+    departures.defer_acceptance(state, trial, review)
     if evidence == Evidence.VALIDATION:
         review_metrics(state, trial, fleet, review)
     if review.reason is None:

@@ -1,0 +1,121 @@
+"""Finds a cohort or a label whose devices have just stopped checking in, while others continue.
+
+The census notices an outage only after many minutes, in which training forgets the absent devices.
+"""
+
+from collections import Counter
+from collections.abc import Sequence
+from typing import NamedTuple
+
+import numpy as np
+
+from fedpace.ledger.records import DecisionReason, Evidence
+from fedpace.ledger.state import LedgerState
+from fedpace.protocol.labels import LabelSet
+from fedpace.rollout.label_table import SHARD_COUNT
+from fedpace.rollout.membership import can_validate_for_gate
+from fedpace.serving.census import panel
+from fedpace.serving.census.absence import has_cohort_departed
+from fedpace.serving.groups import GROUP_REPORT_COUNT
+from fedpace.serving.review import Review, get_departure_seconds
+from fedpace.serving.state import Comparison, HoldCause
+
+_LABEL_PREFIX = "label:"
+_MISSED_COUNT = 4  # Expected contacts of a group. Chance explains none with a probability of 2%.
+# A fleet can have 1,000 labels, and each is a chance for a false alarm. Rarer ones do not count.
+_MIN_LABEL_COUNT, _MIN_LABEL_SHARE = 12, 0.05
+_PANEL_CONTACT_COUNT = 2048  # They must reach back beyond the time that the census needs.
+
+
+class _Contact(NamedTuple):
+    time_seconds: float
+    groups: list[str]
+    is_sampled: bool = True
+
+
+def list_label_groups(state: LedgerState, device_id: str) -> list[str]:
+    return _format_groups(state.find_labels(device_id))
+
+
+def defer_acceptance(state: LedgerState, trial: Comparison, review: Review) -> None:
+    """Withhold an accepted candidate while a group is missing. Only a validation can await it."""
+    if review.reason != DecisionReason.ACCEPTED:
+        return
+    contacts, trial_counts = [], Counter[str]()
+    is_validation = trial.evidence == Evidence.VALIDATION
+    for key, item in (state.metadata.serving.late_invitations | trial.invitations).items():
+        # A release or an exclusion ends a device's requests without an outage.
+        if can_validate_for_gate(state, item.device_id):
+            names = [item.cohort_group] if item.cohort_group else []
+            names += list_label_groups(state, item.device_id)
+            contacts.append(_Contact(item.time_seconds, names, not item.is_for_cohort))
+            trial_counts.update(names if key in trial.invitations else ())
+    names = _list_departed_groups(state, contacts)
+    if names := [name for name in names if trial_counts[name] < GROUP_REPORT_COUNT]:
+        review.reason = None if is_validation else DecisionReason.CANCELLED
+        review.wait_cause, review.awaited_cohorts = HoldCause.RARE_COHORT, names
+
+
+def has_group_departed(state: LedgerState) -> bool:
+    """Judge by the census's latest contacts, which also continue between trials."""
+    census = state.metadata.census
+    if has_cohort_departed(census, _get_earliest_seconds(state)):
+        return True
+    if not state.labels.row_count:
+        return False
+    rows = panel.get_rows(census)
+    rows = rows[np.argsort(rows["seen_seconds"], kind="stable")[-_PANEL_CONTACT_COUNT:]]
+    label_sets = state.metadata.labels.label_sets
+    indexes = _find_set_indexes(state, rows["key"]).tolist()
+    contacts = [
+        _Contact(seconds, _format_groups(label_sets[index]))
+        for seconds, index in zip(rows["seen_seconds"].tolist(), indexes, strict=True)
+    ]
+    return bool(_list_departed_groups(state, contacts))
+
+
+def _list_departed_groups(state: LedgerState, contacts: Sequence[_Contact]) -> list[str]:
+    total, counts, latest = 0, Counter[str](), {}
+    for contact in sorted(contacts, key=lambda item: item.time_seconds):
+        total += contact.is_sampled
+        for name in contact.groups:
+            counts[name] += contact.is_sampled
+            latest[name] = total, contact.time_seconds
+    limits = {
+        name: _MISSED_COUNT
+        for name, count in counts.items()
+        if count >= GROUP_REPORT_COUNT and not name.startswith(_LABEL_PREFIX)
+    }
+    labels = [
+        name
+        for name, count in counts.items()
+        if count >= max(_MIN_LABEL_COUNT, _MIN_LABEL_SHARE * latest[name][0])
+        and name.startswith(_LABEL_PREFIX)
+    ]
+    limits |= dict.fromkeys(labels, _MISSED_COUNT + len(labels).bit_length())
+    return [
+        name
+        for name, (earlier_count, time_seconds) in sorted(latest.items())
+        if name in limits
+        and time_seconds > _get_earliest_seconds(state)
+        and counts[name] * (total - earlier_count) >= limits[name] * earlier_count
+    ]
+
+
+def _get_earliest_seconds(state: LedgerState) -> float:
+    return state.time_seconds - get_departure_seconds(state.settings.validation)
+
+
+def _format_groups(labels: LabelSet) -> list[str]:
+    return [_LABEL_PREFIX + label for label in labels]
+
+
+def _find_set_indexes(state: LedgerState, keys: panel.Integers) -> panel.Integers:
+    """The panel lacks the half of a device's key that selects its shard, so all are searched."""
+    indexes = np.zeros(len(keys), np.int64)
+    for columns in map(state.labels.get_columns, range(SHARD_COUNT)):
+        if count := len(columns["key"]):
+            positions = np.minimum(np.searchsorted(columns["key"], keys), count - 1)
+            is_found = columns["key"][positions] == keys
+            indexes[is_found] = columns["set_index"][positions[is_found]]
+    return indexes

@@ -1,0 +1,64 @@
+"""An operator's labels reveal an outage's start as declared cohorts do."""
+
+import pytest
+
+from fedpace.ledger.devices import compute_device_key
+from fedpace.serving.census import panel
+from fedpace.serving.departures import has_group_departed
+from fedpace.serving.hold import get_hold
+from tests.serving.test_outage_start import compute_peak_ratio, start_outage
+from tests.support.core import MemoryCoordinator
+from tests.support.rollout import change_settings, prepare_label_records
+from tests.support.validation import GateDriver, create_validators
+
+
+def store_labels(coordinator, labels):
+    for record in prepare_label_records(coordinator, labels):
+        assert coordinator.apply_record(record)
+
+
+def start_labelled_outage():
+    driver, region = start_outage("")
+    store_labels(driver.coordinator, {item.device_id: ("region=north",) for item in region})
+    return driver, region
+
+
+def test_labelled_region_is_not_forgotten_and_is_awaited():
+    driver, region = start_labelled_outage()
+    driver.run_fleet(3000, version_seconds=60)
+    assert compute_peak_ratio(driver, driver.validators + region) <= 1.05
+    assert get_hold(driver.metadata)[:2] == ("rare_cohort", "label:region=north")
+    driver.validators, driver.get_loss = driver.validators + region, lambda _, number: 0.99**number
+    driver.run_fleet(300, version_seconds=60)
+    assert get_hold(driver.metadata).group is None
+
+
+def test_excluded_region_is_not_awaited():
+    driver, _ = start_labelled_outage()
+    change_settings(driver.coordinator, 'jobs.excluded=["region=north"]')
+    driver.run_fleet(900, check_in_seconds=1, version_seconds=60)
+    assert driver.metadata.version - driver.metadata.inference_version <= 3
+
+
+def test_many_labels_do_not_delay_a_series_of_gains():
+    fleet = create_validators(2000)
+    driver = GateDriver(fleet, lambda _, version: 0.9**version)
+    labels = {
+        item.device_id: (f"district={index % 200}", f"region={index % 13}", f"type={index % 7}")
+        for index, item in enumerate(fleet)
+    }
+    store_labels(driver.coordinator, labels)
+    driver.check_in(fleet[0])
+    driver.run_fleet(3600, check_in_seconds=1, version_seconds=60)
+    assert len(driver.served_versions) >= 0.9 * driver.metadata.version
+
+
+@pytest.mark.parametrize(("online_count", "expected"), [(300, True), (400, False)])
+def test_census_shows_a_departed_label_between_trials(online_count, expected):
+    """Every third device has the label, but from `online_count` on none of those makes contact."""
+    coordinator, names = MemoryCoordinator(), [f"meter-{index}" for index in range(400)]
+    store_labels(coordinator, dict.fromkeys(names[:online_count:3], ("region=north",)))
+    for index, name in enumerate(names):
+        key, seconds = compute_device_key(name)[0], coordinator.state.time_seconds - 400 + index
+        panel.record_profile(coordinator.state.metadata.census, key, "", False, seconds)
+    assert has_group_departed(coordinator.state) == expected
