@@ -3,6 +3,7 @@
 import pytest
 
 from tests.released.policies.test_fedpace_3 import (  # noqa: F401
+    assert_burst_keeps_progress,
     test_bound_covers_seen_and_unseen_delays,
     test_clock_jump_barely_changes_interval,
     test_faulty_first_update_does_not_change_a_trained_model,
@@ -29,3 +30,11 @@ def test_step_does_not_grow_while_a_part_of_a_small_fleet_agrees(name):
     early, late = ((models[index] - models[index - 100]).mean() for index in (600, -1))
     # One update per lag of 9 versions is FedBuff's stable rate.
     assert 0 < late < 1.3 * min(early, 100 * 0.9e-4 / 9)
+
+
+@pytest.mark.parametrize(("staleness", "drift"), [(350, 0), (200, 0), (150, 0.3)])
+@pytest.mark.parametrize("has_earlier_burst", [False, True])
+def test_burst_with_an_admitted_delay_does_not_undo_progress(
+    name, staleness, drift, has_earlier_burst
+):
+    assert_burst_keeps_progress(name, staleness, drift, has_earlier_burst)

@@ -75,7 +75,11 @@ def test_burst_of_old_updates_barely_moves_served_model(name):
     ],
 )
 def test_burst_with_an_admitted_delay_does_not_undo_progress(staleness, drift, has_earlier_burst):
-    fleet, devices = create_cold_fleet(name="fedpace-3"), 100 + np.arange(5000) % 10
+    assert_burst_keeps_progress("fedpace-3", staleness, drift, has_earlier_burst)
+
+
+def assert_burst_keeps_progress(name, staleness, drift, has_earlier_burst):
+    fleet, devices = create_cold_fleet(name=name), 100 + np.arange(5000) % 10
     for version in range(400):
         if has_earlier_burst and version == 395 - staleness:
             fleet.publish_version(np.full(5000, 3), device_index=devices)
