@@ -59,6 +59,7 @@ Each file records one design decision: the problem, every option with its number
 - [Review of release 0.2.0](release-review.md)
 - [Review of the fault tests that were changed after they failed](weakened-fault-tests.md)
 - [Signed log positions](signed-positions.md)
+- [The open wrong answers of the default policy](open-wrong-answers-policy.md)
 - [The open wrong answers of storage, clocks and clients](open-wrong-answers-storage.md)
 - [Simulator speed](simulator-speed.md)
 - [Snapshots outside the gate](etcd-snapshots.md)

@@ -18,10 +18,6 @@ from fedpace.policy.interface import PolicySpec
 from fedpace.protocol.messages import Feature
 from tests.support.core import MemoryCoordinator
 
-FROZEN_SLOPE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="no slope shows the effect of a frozen value"
-)
-
 
 class CompactCoordinator(MemoryCoordinator):
     async def append(self, kind, parts):
@@ -156,7 +152,7 @@ def test_held_weights_keep_the_rounded_form_that_an_earlier_release_served(is_pa
     assert is_held[0] and not is_held[-1]
 
 
-@pytest.mark.parametrize("has_losses", [True, pytest.param(False, marks=FROZEN_SLOPE)])
+@pytest.mark.parametrize("has_losses", [True, False])
 def test_first_weights_after_an_upgrade_are_no_worse_than_the_rounded_ones(has_losses):
     schema = ModelSchema((TensorSpec("frozen", (16,)), TensorSpec("weight", (16,))))
     initial = np.random.default_rng(0).standard_normal(32).astype(np.float32)

@@ -113,6 +113,10 @@ class ProbeReviewer(Reviewer):
         is_frozen = self._has_statistics and not (slopes.mean.value or slopes.mean.standard_error)
         if loss is None and is_frozen:
             return DecisionReason.ACCEPTED
+        # Release 0.2.0 served frozen values rounded, and the candidate has the exact ones. No slope
+        # shows that change, but the updates are larger until training has adapted to it.
+        if loss is None and self._trial.is_served_rounded and have_norms_fallen(arms[::-1]):
+            return DecisionReason.NOT_BETTER
         if loss is None and self._do_slopes_suffice(
             slopes, _estimate_loss_scale(self._sample.responses)
         ):
