@@ -4,16 +4,19 @@ import asyncio
 import base64
 import contextlib
 import datetime
+import gc
 import multiprocessing
 import ssl
 
+import aiohttp
 import pytest
 from cryptography import x509
 from cryptography.hazmat.primitives.asymmetric import ec
 
 from fedpace.client.connections import create_ssl_context, select_proxy
 from fedpace.client.device import AsyncDeviceClient, DeviceClient
-from fedpace.client.retry import RetryPolicy
+from fedpace.client.retry import RetryPolicy, TransientError
+from fedpace.client.transport import Exchange, Transport
 from fedpace.deployment import certificates
 from fedpace.errors import InputError, UnavailableError
 from tests.support.protocol_vectors import format_response, format_vector
@@ -63,6 +66,29 @@ async def test_refused_tunnel_names_the_proxy_without_its_password(nodes):
     assert base64.b64encode(b"meter:hunter2").decode() in nodes.requests[0].head
 
 
+@pytest.mark.parametrize("expect_continue", [True, False])
+async def test_connection_closed_before_an_upload_logs_no_traceback(
+    nodes, monkeypatch, caplog, expect_continue
+):
+    """A killed node's connection can close after the pool has handed it out."""
+    connect = aiohttp.TCPConnector.connect
+
+    async def connect_and_close(*arguments, **options):
+        connection = await connect(*arguments, **options)
+        asyncio.get_running_loop().call_soon(connection.transport.close)
+        return connection
+
+    monkeypatch.setattr(aiohttp.TCPConnector, "connect", connect_and_close)
+    transport = Transport(nodes.urls, "secret")
+    with pytest.raises(TransientError, match="Client|Disconnected"):
+        await transport.send_request(
+            nodes.urls[0], Exchange("PUT", "/update", {}, b"payload", expect_continue)
+        )
+    await transport.close()
+    gc.collect()  # A task logs an unretrieved exception when it is finalized.
+    assert not caplog.text
+
+
 def test_unsupported_proxy_is_refused_without_its_password():
     with pytest.raises(InputError, match="must have the form") as error:
         select_proxy("http://127.0.0.1", "socks5://meter:hunter2@127.0.0.1")
@@ -86,6 +112,11 @@ def test_client_accepts_a_tls_1_2_certificate_on_either_curve(tmp_path, monkeypa
             endpoint.do_handshake()
     certificate = x509.load_der_x509_certificate(client.getpeercert(binary_form=True))
     assert (client.version(), certificate.public_key().curve.name) == ("TLSv1.2", curve.name)
+
+
+def test_missing_authority_file_is_named(tmp_path):
+    with pytest.raises(FileNotFoundError, match=r"ca\.pem"):
+        create_ssl_context(tmp_path / "ca.pem")
 
 
 def test_certificates_are_valid_for_a_device_whose_clock_shows_1970(tmp_path):

@@ -39,7 +39,11 @@ def create_ssl_context(cafile: str | os.PathLike[str] | None = None) -> ssl.SSLC
     It offers the system's key exchange groups. `set_ecdh_curve` would remove all but one, and
     with them, in TLS 1.2, every proxy whose certificate has a key on another curve.
     """
-    return ssl.create_default_context(cafile=cafile)
+    try:
+        return ssl.create_default_context(cafile=cafile)
+    except OSError as error:
+        error.filename = cafile and os.fspath(cafile)  # The ssl module omits it.
+        raise
 
 
 @functools.cache

@@ -6,7 +6,7 @@ import struct
 import sys
 from collections.abc import Callable
 from contextlib import suppress
-from typing import cast
+from typing import Any, cast
 
 import aiohttp
 from aiohttp.abc import AbstractStreamWriter
@@ -19,6 +19,19 @@ if sys.platform == "linux":
     import termios
 
 _WRITE_BYTES = 64 << 10
+
+
+class Request(aiohttp.ClientRequest):
+    """A request whose writer task does not fail when its connection is lost.
+
+    Nothing awaits that task, so asyncio would log its exception, as when a node dies just before
+    the headers with `Expect: 100-continue`. aiohttp closes the connection before it raises, so the
+    caller still gets an error from reading the response.
+    """
+
+    async def write_bytes(self, *arguments: Any, **options: Any) -> None:
+        with suppress(OSError):
+            await super().write_bytes(*arguments, **options)
 
 
 class RequestBody(aiohttp.Payload):

@@ -22,7 +22,7 @@ from fedpace.client.connections import (
     normalize_url,
     select_proxy,
 )
-from fedpace.client.request_body import RequestBody
+from fedpace.client.request_body import Request, RequestBody
 from fedpace.client.retry import (
     MAX_RETRY_AFTER_SECONDS,
     DataCapBackoff,
@@ -90,6 +90,7 @@ def create_session() -> aiohttp.ClientSession:
     return aiohttp.ClientSession(
         connector=aiohttp.TCPConnector(limit=0, resolver=IsolatedResolver()),
         cookie_jar=aiohttp.DummyCookieJar(),
+        request_class=Request,
     )
 
 
