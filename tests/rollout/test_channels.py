@@ -72,6 +72,21 @@ def collect_reports(coordinator, get_candidate_loss):
     return asked_ids
 
 
+@pytest.mark.parametrize("cap_bytes", [0, 20_000])
+def test_canary_device_waits_for_its_release_only_under_a_data_cap(cap_bytes):
+    """The default interval outlasts a stage, which would end before the canary could fail."""
+    coordinator = create_fleet(f"scheduling.monthly_data_cap_bytes={cap_bytes}")
+    assert apply_due_record(coordinator) == "promote"
+    state = coordinator.state
+    canary_ids = list_canary_devices(state)
+    canary_seconds, stable_seconds = (
+        check_in(state, min(names), {Feature.COMPACT}).inference_interval_seconds
+        for names in (canary_ids, set(SOUTH) - canary_ids)
+    )
+    assert stable_seconds >= state.settings.scheduling.inference_interval_seconds
+    assert (canary_seconds > 0) == (cap_bytes > 0)
+
+
 def test_stages_add_devices_until_the_version_is_stable():
     coordinator = create_fleet("rollout.promotion=manual")
     state = coordinator.state

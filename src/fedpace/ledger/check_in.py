@@ -59,13 +59,16 @@ def get_offered_encoding(metadata: Metadata, weights: StoredWeights, features: S
     return weights.compact.encoding
 
 
-def get_inference_interval(metadata: Metadata, features: Set[Feature]) -> float:
+def get_inference_interval(
+    metadata: Metadata, features: Set[Feature], *, is_canary: bool = False
+) -> float:
     """Return the least time between a device's downloads of inference weights.
 
     It is at most the time since the last rollback, for firmware that ignores
-    `minimum_inference_version`.
+    `minimum_inference_version`. A canary device waits only for its data cap, since a stage can
+    be shorter than the configured interval, and must show whether the device can run the release.
     """
-    interval_seconds = metadata.settings.scheduling.inference_interval_seconds
+    interval_seconds = 0.0 if is_canary else metadata.settings.scheduling.inference_interval_seconds
     if cap_bytes := metadata.settings.scheduling.monthly_data_cap_bytes:
         encoding = get_offered_encoding(metadata, metadata.inference, features)
         length = get_payload_length(metadata.schema, encoding)
@@ -205,9 +208,8 @@ def build_check_in(
         interval_seconds = data_usage.compute_minimum_wait(cap_bytes)
         fields["retry_interval_seconds"] = _round_duration(interval_seconds)
     if Feature.COMPACT in features:
-        fields["inference_interval_seconds"] = (
-            0.0 if is_rollback_new else get_inference_interval(metadata, features)
-        )
+        interval_seconds = get_inference_interval(metadata, features, is_canary=canary is not None)
+        fields["inference_interval_seconds"] = 0.0 if is_rollback_new else interval_seconds
         if (rollback := _find_last_rollback(metadata)) is not None:
             fields["minimum_inference_version"] = rollback.version
         fields |= _describe_compact_form(metadata, inference, features, "inference_")

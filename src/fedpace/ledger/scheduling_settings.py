@@ -23,7 +23,7 @@ class SchedulingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True
     #
     # See journal/compact-transfers.md.
     upload_encoding: Literal["int16", "int8"] = "int16"
-    # The least time between a device's downloads of served weights. A rollback ends the wait.
+    # The least time between a device's downloads of stable weights. A rollback ends the wait.
     inference_interval_seconds: _NonNegative = 86400.0
     # The limit per device and UTC calendar month, in both directions together. 0: no cap.
     monthly_data_cap_bytes: Annotated[int, msgspec.Meta(ge=0, le=10**12)] = 0
