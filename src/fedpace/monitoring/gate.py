@@ -90,7 +90,7 @@ def describe_levels(trials: Sequence[TrialSummary]) -> str:
         for item in trials
         if item.overall
     ]
-    return f"; they measured {levels[0]} and {levels[-1]}" if len(levels) > 1 else ""
+    return f"; the served loss was {levels[0]} and {levels[-1]}" if len(levels) > 1 else ""
 
 
 def explain_harm(trials: Sequence[TrialSummary]) -> str | None:
