@@ -80,7 +80,7 @@ async def test_connection_closed_before_an_upload_logs_no_traceback(
 
     monkeypatch.setattr(aiohttp.TCPConnector, "connect", connect_and_close)
     transport = Transport(nodes.urls, "secret")
-    with pytest.raises(TransientError, match="Client|Disconnected"):
+    with pytest.raises(TransientError, match=r"Client|Disconnected"):
         await transport.send_request(
             nodes.urls[0], Exchange("PUT", "/update", {}, b"payload", expect_continue)
         )
