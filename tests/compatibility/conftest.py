@@ -34,6 +34,8 @@ class OldRelease:
     def __init__(self, directory, format_version):
         self.directory, self.format_version = directory, format_version
         self.environment = {"PYTHONPATH": str(directory / "src")}
+        page_name = "clients.md" if format_version <= 3 else "guides/python-client.md"
+        self.client_page_path = directory / "docs" / page_name
 
     def run_python(self, *arguments):
         command = [sys.executable, *map(str, arguments)]
@@ -70,7 +72,7 @@ class OldRelease:
 def old_release(request, tmp_path_factory):
     commit = RELEASE_COMMITS[request.param]
     result = subprocess.run(
-        ["git", "archive", commit, "src", "tests", "docs/clients.md", "clients"],
+        ["git", "archive", commit, "src", "tests", "docs", "clients"],
         cwd=Path(__file__).parents[2],
         capture_output=True,
     )

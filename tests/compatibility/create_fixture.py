@@ -1,9 +1,13 @@
 """Store a small data directory and export of this release, for later releases to open.
 
-Run `python -m tests.compatibility.create_fixture` once per release. Never replace an old fixture.
+Run `python -m tests.compatibility.create_fixture [PATH]` once per release, with etcd installed.
+Never replace an old fixture. Then add the release to `RELEASES` in test_releases.py, and its commit
+to `RELEASE_COMMITS` in conftest.py.
 """
 
 import asyncio
+import json
+import sys
 import tarfile
 import tempfile
 import tomllib
@@ -13,13 +17,15 @@ import msgspec
 import numpy as np
 
 from fedpace.client.device import AsyncDeviceClient
+from fedpace.client.job import ValidationResult
 from fedpace.client.transport import create_session
+from fedpace.deployment.connection import load_connection
 from fedpace.deployment.launcher import LocalCluster
 from fedpace.model.encoding import Encoding
 from fedpace.model.schema import ModelSchema, TensorSpec
 from fedpace.protocol.messages import Feature
 from tests.support.installations import create_test_installation, run_fedpace
-from tests.support.traffic import open_device
+from tests.support.traffic import open_device, run_json
 from tests.support.waiting import wait_until
 
 RELEASES_DIRECTORY = Path(__file__).parent / "releases"
@@ -39,7 +45,12 @@ SETTINGS = [
     "validation.report_timeout_seconds=1",
     "validation.maximum_interval_seconds=1",
     "validation.max_reports_per_hour=1e7",
+    "scheduling.inference_interval_seconds=0",
 ]
+EXPECTED_RECORD_TYPES = {
+    *("batch", "channel", "credentials", "failure", "label", "member", "read", "rollback"),
+    *("seal", "settings", "stage_request", "validation_report", "voter"),
+}
 
 
 def compute_error(model, generator):
@@ -50,7 +61,20 @@ def report_validation(device, check_in, generator):
     """Every third trial finds its candidate worse, so that the gate also withholds."""
     served_loss = 1 + generator.random()
     ratio = generator.uniform(0.6, 0.8) + (check_in.validation_trial % 3 == 2)
-    device.report_validation(check_in, served_loss, ratio * served_loss, sample_count=16)
+    served_metrics, candidate_metrics = (
+        ValidationResult(
+            loss, 16, generator.exponential(loss, 256), 10 + generator.random(16), {"missed": 1}
+        ).build_metrics()
+        for loss in (served_loss, ratio * served_loss)
+    )
+    device.report_validation(
+        check_in,
+        served_loss,
+        ratio * served_loss,
+        sample_count=16,
+        served_metrics=served_metrics,
+        candidate_metrics=candidate_metrics,
+    )
 
 
 def train_fleet(connection, generator, round_count):
@@ -106,15 +130,79 @@ def upload_burst(connection, generator):
     return [(device_id, model.version) for device_id in device_ids]
 
 
-def write_fixture(directory):
-    generator, installation = np.random.default_rng(0), directory / "installation"
+def export_after_voter_change(directory, generator):
+    """Export a cluster whose spare node has taken over a vote to `directory / "export"`."""
     weights = generator.uniform(0.1, 0.5, SCHEMA.size).astype(np.float32)
-    connection = create_test_installation(installation, model=(SCHEMA, weights), settings=SETTINGS)
+    connection = create_test_installation(
+        directory, node_count=4, model=(SCHEMA, weights), settings=SETTINGS
+    )
+    with LocalCluster(directory):
+        identities = train_fleet(connection, generator, 4)
+        run_fedpace("node", "remove", directory, "node1", "--yes")
+        run_fedpace("pause", directory, "--yes")
+        run_fedpace("export", directory, directory / "export")
+    return identities
+
+
+def release_detectors(installation, connection, generator):
+    """Set thresholds, abort one staged release, complete another, and control jobs."""
+    identities = []
+
+    def train_until(predicate):
+        def train_and_check():
+            identities.extend(train_fleet(connection, generator, 4))
+            return predicate()
+
+        wait_until(train_and_check)
+
+    def release_canary():
+        train_until(lambda: "waits for" in run_fedpace("rollout", "status", installation).stdout)
+        run_fedpace("rollout", "promote", installation)
+        identities.extend(train_fleet(connection, generator, 2))
+
+    rows = [f"meter {index},{('north', 'south')[index % 2]}" for index in range(DEVICE_COUNT)]
+    (installation / "labels.csv").write_text("\n".join(["device_id,region", *rows]))
+    run_fedpace("label", "import", installation, installation / "labels.csv")
+    run_fedpace("label", "set", installation, "meter 11", "firmware=2.1")
+    settings = "validation.mode=required", "detection.false_alarm_rate=0.1"
+    run_fedpace("config", "set", installation, *settings, "--yes")
+    train_until(lambda: run_json("detection", installation)["stable"].get("threshold"))
+
+    run_fedpace("rollout", "plan", installation, "region=north", "--promotion=manual")
+    release_canary()
+    with open_device(connection, "meter 2") as device:
+        device.report_failure("inference")
+        device.check_in()
+    run_fedpace("rollout", "abort", installation)
+    run_fedpace("unpin", installation)
+    release_canary()
+    run_fedpace("rollout", "promote", installation, "--to=stable")
+    run_fedpace("rollout", "plan", installation, "--promotion=evidence")
+
+    run_fedpace("jobs", "configure", installation, "learning_rate=0.02")
+    run_fedpace("jobs", "exclude", installation, "firmware=2.1")
+    run_fedpace("jobs", "include", installation, "firmware=2.1")
+    run_fedpace("revoke", installation, "stolen meter", "--yes")
+    run_fedpace("audit", installation)
+    settings = "validation.mode=auto", "detection.false_alarm_rate=0"
+    run_fedpace("config", "set", installation, *settings, "--yes")
+    return identities
+
+
+def write_fixture(directory, path):
+    generator, installation = np.random.default_rng(0), directory / "installation"
+    identities = export_after_voter_change(directory / "cluster", generator)
+    # The stored data is an embedded node's, which opens on any port.
+    options = "--nodes", 1, "--base-port", 0, "--keep-version"
+    run_fedpace("import", directory / "cluster" / "export", installation, *options)
+    connection = load_connection(installation)
     with LocalCluster(installation):
-        identities = train_fleet(connection, generator, 12)
+        run_fedpace("resume", installation)
+        identities += train_fleet(connection, generator, 12)
+        identities += release_detectors(installation, connection, generator)
         identities += upload_burst(connection, generator)
         identities += train_fleet(connection, generator, 12)
-        run_fedpace("rollback", installation, 5, "--yes")
+        run_fedpace("rollback", installation, 5, "--yes", "--no-pin")
         identities += train_fleet(connection, generator, 5)
         run_fedpace("config", "set", installation, "policy.options.learning_rate=0.05", "--yes")
         identities += train_fleet(connection, generator, 5)
@@ -128,8 +216,9 @@ def write_fixture(directory):
             with open_device(connection, device_id) as device:
                 receipts.append((device_id, device.get_receipt(base_version)))
     (directory / "receipts.json").write_bytes(msgspec.json.encode(receipts))
-    project = tomllib.loads((Path(__file__).parents[2] / "pyproject.toml").read_text())["project"]
-    path = RELEASES_DIRECTORY / f"{project['version']}.tar.xz"
+    lines = (directory / "export" / "records.jsonl").read_text().splitlines()
+    missing_types = EXPECTED_RECORD_TYPES - {json.loads(line)["record"]["type"] for line in lines}
+    assert not missing_types, f"the history lacks records of {missing_types=}"
     # Only `data/` is kept: the credentials are secrets, and the test creates its own.
     with tarfile.open(path, "x:xz") as archive:
         archive.add(installation / "node1" / "data", "data")
@@ -139,5 +228,9 @@ def write_fixture(directory):
 
 
 if __name__ == "__main__":
+    project = tomllib.loads((Path(__file__).parents[2] / "pyproject.toml").read_text())["project"]
+    output_path = (
+        sys.argv[1] if sys.argv[1:] else RELEASES_DIRECTORY / f"{project['version']}.tar.xz"
+    )
     with tempfile.TemporaryDirectory() as temporary_directory:
-        write_fixture(Path(temporary_directory))
+        write_fixture(Path(temporary_directory), output_path)
