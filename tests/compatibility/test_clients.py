@@ -35,7 +35,7 @@ def test_runner_with_every_feature_trains_on_an_old_node(old_release, tmp_path):
 
 
 def test_program_from_the_old_manual_runs_unchanged(old_release, start_cluster, tmp_path):
-    page = (old_release.directory / "docs" / "clients.md").read_text(encoding="utf-8")
+    page = old_release.client_page_path.read_text(encoding="utf-8")
     (tmp_path / "installation").symlink_to(start_cluster().directory)
     command = [sys.executable, "-c", re.search(r"```python\n(.*?)```", page, re.DOTALL)[1]]
     is_first = old_release.format_version == 1
@@ -44,10 +44,10 @@ def test_program_from_the_old_manual_runs_unchanged(old_release, start_cluster, 
     assert output.strip() in expected
 
 
-def count_acknowledgements(meter_path, encoding, connection, directory):
-    """Build `meter_path` with today's library, and run it for three updates."""
-    sources = [meter_path, meter_path.with_name("platform.c"), *C_DIRECTORY.glob("src/*.c")]
-    flags = ["-std=c99", "-Wall", "-Wextra", "-Werror", f"-I{C_DIRECTORY / 'include'}"]
+def count_acknowledgements(meter_path, encoding, connection, directory, library=C_DIRECTORY):
+    """Build `meter_path` with the sources in `library`, and run it for three updates."""
+    sources = [meter_path, meter_path.with_name("platform.c"), *library.glob("src/*.c")]
+    flags = ["-std=c99", "-Wall", "-Wextra", "-Werror", f"-I{library / 'include'}"]
     subprocess.run(["cc", *flags, *sources, "-lssl", "-lcrypto", "-lm"], cwd=directory, check=True)
     host = connection.urls[0].removeprefix("http://")
     output = subprocess.check_output(
@@ -73,3 +73,12 @@ def test_old_firmware_builds_and_runs_with_the_new_library(old_release, start_cl
     meter_path = old_release.directory / "clients" / "c" / "host" / "meter.c"
     connection = start_cluster(settings=FAST_SETTINGS).connection
     assert count_acknowledgements(meter_path, "8", connection, tmp_path) == 3
+
+
+@pytest.mark.external
+def test_old_firmware_with_its_own_library_trains_on_a_new_node(
+    old_release, start_cluster, tmp_path
+):
+    library = old_release.directory / "clients" / "c"
+    connection = start_cluster(settings=FAST_SETTINGS).connection
+    assert count_acknowledgements(library / "host/meter.c", "8", connection, tmp_path, library) == 3
