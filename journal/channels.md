@@ -30,6 +30,8 @@ Each report counts as its change relative to the mean of its two losses, which l
 
 Two faults appeared in review. Status showed that symmetric change, as in -177%. And a release in a young fleet judged a large stage by a few reports, because unlabelled devices are known only by their updates.
 
+A [first use](release-review.md#first-use-of-040) found that the canary could lack the time to fail: by default a device downloads served weights once a day, and a stage lasts six hours. A canary device now waits only for its data cap, which costs it one download per release; the simulator's traffic does not count that yet. Promotion still needs no proof that any device has installed the release.
+
 ## What it costs
 
 `fedpace simulate independent` with 600 devices, the forecaster and the default policy; one seed. The plan was 5% and 50%, with stages of 30 minutes. The table has the stable channel's loss.

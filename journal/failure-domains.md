@@ -45,6 +45,14 @@ The medians are from before the loss. In two sites, the copy and the ledger's ch
 
 With two sites, acknowledgements paused for 1.5 to 19 s, which includes the command. It then opened two clients, each of which could first wait for a destroyed node, and now opens one.
 
+## Review of the two-site reproduction
+
+The script that first showed the loss audits the receipts without an operator, which two sites no longer allow. Its replacement adds one line: `domain declare-lost` after the 35 s that follow the loss, just before the audit. A reviewing model that wrote neither the script nor the fix compared them.
+
+**It is as strict for the default case of two sites.** The layout, links, load, deadlines and verdict are unchanged: every acknowledged update must be `applied` with its digest, and `verify` must pass. A payload that only the lost site held still fails it, and so does a refused declaration, since the receipts then stay unresolved. It is weaker in two other uses: with `--control` it also declares a loss, although three sites must continue without one, and it names `b` whatever `--lost-site` says. Use the original for those. Neither script requires uploads to resume.
+
+One run passed, with 384 receipts applied and 24 versions replayed. It had two busy cores, so only 12 of the 63 uploads/s were acknowledged, and the links were not congested; the runs above are the stronger evidence. Status still listed `publication_failing` right after the audit.
+
 ## Limits
 
 - A file has one holder in the other site. If that node hangs, the writes in flight wait for their timeout of 5 s before they move.

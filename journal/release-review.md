@@ -1,6 +1,6 @@
-# Review of release 0.2.0
+# Reviews of releases 0.2.0 and 0.4.0
 
-This review checked the changed fault checks, upgraded installations of 0.1.0, and read the new code and every warning in the manual. [assumptions-review.md](assumptions-review.md) is the same review of 0.1.0.
+The [last section](#first-use-of-040) is about 0.4.0. The review of 0.2.0 checked the changed fault checks, upgraded installations of 0.1.0, and read the new code and every warning in the manual. [assumptions-review.md](assumptions-review.md) is the same review of 0.1.0.
 
 ## Defects
 
@@ -96,3 +96,24 @@ The first guess was an oscillation from too large a step under delay, and the th
 | A new device installs the served model once a day | It can keep an early version for a day | Validation downloads install sooner, and the setting is there for the data plan |
 
 A worker that is killed between a write to the spool and its report leaves that file until the node restarts.
+
+## First use of 0.4.0
+
+A model that wrote none of the code followed the tutorial with a wheel of ce1defdf, in a new environment on four shared cores. It chose other ports, and killed the node by its process id. Every step worked, in under three minutes. On unseen households the loss fell from 0.0715 to 0.0074 and recall rose from 0.24% to 100%, at 0.86% false alarms; 538 versions replayed. Chromium showed the dashboard during the release and after the abort without an error. Automatic promotion, automatic abort on failures, job configuration, and the audit of a second operator's changes, export and lookup then worked as the guides say. An abort on a higher loss was not tried.
+
+| Finding | Outcome |
+|---|---|
+| With stages of 6 s and downloads 5 s apart, two releases that a fifth of the meters could not run became stable. With 30 s, the next was aborted | Promotion does not wait for installations, as the guide now says. The defaults had a worse ratio, 6 h to 24 h, so [canary devices no longer wait](channels.md#evidence) for that interval |
+| The killed node caused 8 tracebacks in the fleet's terminal | Fixed. Nothing awaits aiohttp's writer task, which fails if the connection closes before the headers of `Expect: 100-continue` |
+| A missing `ca.pem` gave `No such file or directory` without a name | Fixed; a malformed one is still not named |
+| The trend read "confirmed a gain; they measured 0.0682 on version 0 and 0.0683 on version 0" | It now calls these the served losses. It still says `improving` while accepted versions wait for their release |
+| The guides implied that a plan resets manual promotion, that the stage `none` exists, that a threshold needs 400 devices, and that excluded devices are served at once | Corrected |
+| After the abort, "Loss by group" kept one row from a version that had never been served | Open; the row names its version |
+| With a third of the fleet in the canary, a trial stayed at 197 reports until the abort cancelled it, about 30 s later | Not investigated; a threshold needs nearly all of a small fleet |
+| `model export` leaves no audit entry, unlike `export` | Left: any device can download those weights |
+
+Of 62 respellings of the CSV file for `enroll --labels` and `label import`, none was misread. Labels are text, so `north.` and `2,0` stay as typed, and `label import` stores every column unless `--labels` selects some.
+
+Both demos ran from a wheel and from a git URL, on two busy cores, in 64 to 77 s. They lost no update and replayed every version. Three of the four warned that the machine was too slow, and on three nodes recall reached only 9% and 11%, against 41% and 52% on one.
+
+The compatibility tests had compared receipts only for embedded data, never compared the served model, and ran old programs only with today's libraries. `test_upgraded_installations.py` now does all three for each release, embedded and on three nodes, and the old C libraries run against a new node.
