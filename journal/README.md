@@ -56,7 +56,7 @@ Each file records one design decision: the problem, every option with its number
 - [Results of the fault runs](fault-results.md)
 - [Retention by age](erasure.md)
 - [Review of assumptions, defaults and failure sequences](assumptions-review.md)
-- [Review of release 0.2.0](release-review.md)
+- [Reviews of releases 0.2.0 and 0.4.0](release-review.md)
 - [Review of the fault tests that were changed after they failed](weakened-fault-tests.md)
 - [Signed log positions](signed-positions.md)
 - [The open wrong answers of the default policy](open-wrong-answers-policy.md)
