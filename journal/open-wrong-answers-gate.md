@@ -48,6 +48,8 @@ Now nothing is accepted while a cohort has missed four expected requests, for up
 
 **Labels** count too, from 5% of the requests on, with a higher limit if there are many. With labels instead of cohorts, the peaks of seeds 1 to 3 went from 1.19-1.31 to 1.00-1.01 with validation, and from 1.07-1.28 to 1.02-1.04 without. Between trials, the census's latest 2,048 contacts decide. With 512, the label left that window before the census had noticed the outage, and the loss rose 26%.
 
+A cohort behind a periodic gateway departs after each batch, and its class ended 3% above a test's limit. Between trials, it therefore does not withhold candidates from before its last contact. Exempting every cohort like that raised one outage's peak from 1.04 to 1.08, so only long delays qualify. Labels have no such exemption.
+
 **Without cohorts or labels,** the loss rose 1.24 to 1.34 times (four seeds) if the outage began one hour after a cold start, and 1.02 and 1.05 times at hour 3. Two earlier alarms were scored on recorded runs, without acting on them; `experiments/outage_detectors.py` has both.
 
 | Alarm | At hour 1 | Without an outage |

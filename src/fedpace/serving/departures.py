@@ -56,10 +56,12 @@ def defer_acceptance(state: LedgerState, trial: Comparison, review: Review) -> N
         review.wait_cause, review.awaited_cohorts = HoldCause.RARE_COHORT, names
 
 
-def has_group_departed(state: LedgerState) -> bool:
+def has_group_departed(state: LedgerState, candidate_version: int = -1) -> bool:
     """Judge by the census's latest contacts, which also continue between trials."""
     census = state.metadata.census
-    if has_cohort_departed(census, _get_earliest_seconds(state)):
+    entry = state.versions.get(candidate_version)
+    candidate_seconds = np.inf if entry is None else entry.time_seconds
+    if has_cohort_departed(census, _get_earliest_seconds(state), candidate_seconds):
         return True
     if not state.labels.row_count:
         return False

@@ -49,7 +49,11 @@ def review_losses(state: LedgerState, *, has_lagging_statistics: bool) -> None:
     covered_count = sum(item.loss_count >= _LATER_LOSS_COUNT for item in queue)
     gate.queue = queue[max(covered_count - 1, 0) :]
     is_permitted = now_seconds < gate.trust_end_seconds and is_rise_excluded(gate.loss_level)
-    if covered_count and is_permitted and not has_group_departed(state):
+    if (
+        covered_count
+        and is_permitted
+        and not has_group_departed(state, gate.queue[0].candidate.version)
+    ):
         _serve_candidate(metadata, gate.queue.pop(0).candidate)
     is_due = now_seconds - gate.queued_seconds >= _INTERVAL_SHARE * _get_age_seconds(metadata)
     if gate.candidate is not None and is_due and len(gate.queue) < _MAX_QUEUE_LENGTH:

@@ -21,6 +21,7 @@ _DEPARTURE_DEVICE_COUNT, _MISSED_CONTACT_COUNT = 12, 5
 _FIRST_WINDOW_DEVICE_COUNT, _MAX_WINDOW_COUNT = 16, 12
 # A gateway may hold a group's updates and forward them together, which shows in their delays.
 _WINDOW_DELAY_RATIO = 2.0
+_BATCH_DELAY_SHARE = 0.25  # Of the time for which a departure counts.
 
 
 def find_absent_devices(census: Census, now_seconds: float) -> Mask | None:
@@ -51,10 +52,14 @@ def find_absent_devices(census: Census, now_seconds: float) -> Mask | None:
     return is_absent
 
 
-def has_cohort_departed(census: Census, since_seconds: float) -> bool:
+def has_cohort_departed(
+    census: Census, since_seconds: float, candidate_seconds: float = np.inf
+) -> bool:
     """Return whether a declared cohort's contacts stopped after `since_seconds`, but not others'.
 
     This is known long before `find_absent_devices` has enough evidence, and is wrong more often.
+    A cohort whose updates are held for long leaves after each batch. It does not count against a
+    candidate that was published, at `candidate_seconds`, before its last contact.
     """
     rows = get_rows(census)
     rows = rows[np.argsort(-rows["seen_seconds"], kind="stable")]
@@ -63,7 +68,12 @@ def has_cohort_departed(census: Census, since_seconds: float) -> bool:
         if len(indexes) == _DEPARTURE_DEVICE_COUNT:
             first, last = indexes[[0, -1]].tolist()
             is_missed = first * (len(indexes) - 1) >= _MISSED_CONTACT_COUNT * (last - first)
-            if is_missed and rows["seen_seconds"][first] > since_seconds:
+            last_seconds = rows["seen_seconds"][first]
+            median_delay_seconds = np.sort(rows["delay_seconds"][indexes])[len(indexes) // 2]
+            period_seconds = rows["seen_seconds"][0] - since_seconds
+            is_batched = median_delay_seconds > _BATCH_DELAY_SHARE * period_seconds
+            is_included = is_batched and candidate_seconds <= last_seconds
+            if is_missed and last_seconds > since_seconds and not is_included:
                 return True
     return False
 
