@@ -18,7 +18,7 @@ Only the last option was built. The others were rejected by argument.
 
 A node whose median of five samples exceeds 50 ms asks its peers for theirs. It is slow if at least two, and over half of them, are four times faster in three comparisons in a row. Half those margins, eight times in a row, end that. A healthy node sends no call. Peers answer with the greater of their median and their latest sample, so a delay that begins everywhere at once marks no node.
 
-The slow node acts itself, since it still runs: it transfers etcd's leadership, logs a claim for its fastest peer, and fails `/ready`. A node that is too slow for that loses its roles by the ordinary timeouts.
+The slow node decides, since it still runs, on an event loop in a thread of its own. It fails `/ready`, and asks its fastest peer to take etcd's leadership and publication. A node that is too slow for that loses its roles by the ordinary timeouts.
 
 **A delay that follows a role** would move it forever, and each move cancels a step. So from its second episode on, a recovered node keeps reporting its old delay for 15 s, then 45 s, up to ten minutes. No peer then finds two faster nodes. `tests/server/test_slowness.py` simulates an hour of that.
 
@@ -44,6 +44,23 @@ On three separate machines at 200 sessions/s, five caps of a real block device, 
 - **Detection took 7 s** with samples every 0.5 to 1.5 s and four comparisons. Both are shorter now.
 - **One CPU quota took 20 s to detect.** Probably the slow node's own calls exceeded their timeout of 1.5 s, which restarted the count. With 5 s, the same fault took 3 s in one run. The cause is not confirmed.
 - **The watch stayed on the slow member** after requests had left it. It now follows the preferred member.
+
+## The scenario's first pass
+
+`slow_nodes` requires stable roles and the usual p99 from the tenth second on. It had never passed, which was put down to contended cores. Traces showed three defects. Each row is one run with seed 1; all but the first had four cores instead of the scenario's six.
+
+| Source | Steal time | Roles moved after, s | Others' p99 against the usual, ms | Result |
+|---|---|---|---|---|
+| The slow node moves its roles itself | 20% | Fsyncs: 12 | 1,835 against 123 | **Failed** in the first fault |
+| The same | 2% | Fsyncs: 5. CPU: 14 | CPU: 1,212 against 116 | **Failed** in the second |
+| Its own loop decides, and a peer acts | 2% | 3 to 5, in four faults | 653 against 299, 1,017 against 190, 1,048 against 295; one within the limit | **Failed** 36 |
+| Also, no resumed upload waits for it | 1% | 3 to 5 | Within the limit in all four | Passed |
+
+- **The monitor ran on the main event loop.** With a tenth of the CPU time under load, a comparison took 2.5 to 5 s instead of 0.5, and the transfer's three calls another 3.5 s. The longer timeout above had only hidden that.
+- **The transfer first read the slow member's status,** which can wait for two of its fsyncs, and once exceeded its timeout of 1 s. That is the probable cause of the first row. The peer now reads its own member's.
+- **A resumed upload asks every node for its earlier bytes.** One query at a time still waited 1 s for a failing node, and all waited for a slow one that answered in time. That was about 1% of the uploads. A slow node now refuses those queries, and a failing one is probed in the background. The price is that a device whose bytes are on that node sends them again. After 2 s without a failed probe, the next query still waits.
+
+The first guess was that etcd aborts a transfer under slow fsyncs. Ten transfers without a node around them took 0.4 to 0.8 s.
 
 ## Limits
 

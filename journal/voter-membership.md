@@ -97,13 +97,15 @@ The largest takes about 15 minutes.
 
 | Nodes | Changes | States |
 |---|---|---|
-| 3 | 2 (in CI) | 9,401 |
-| 3 | 3 | 54,145 |
+| 3 | 2 (in CI) | 31,074 |
+| 3 | 2, and two provisional rosters | 70,737 |
+| 3 | 3 | 221,970 |
 | 3 | 4 | 249,779 |
 | 4 | 3, the second adds C again | 617,093 |
 | 4 | 3, the second adds the spare | 1,780,505 |
 
-The last two rows together are the default of `make check-membership`. Two complete replacements by spare
+The last three rows predate the steps `add_voter` and `add_node`. With them, four nodes were searched only with one
+change; two changes and an added node did not finish in ten minutes. The last two rows together are the default of `make check-membership`. Two complete replacements by spare
 nodes need five nodes and four changes, which was not searched; only the argument above covers that.
 
 `make check-membership ARGS="--node-count 4 --change-count 2"` runs a size, `--changed-nodes` fixes the
@@ -178,6 +180,8 @@ three disks unless the newest two stopped within about a second of each other.
 a spare or for `lost-nodes`. Before, it started by itself. A pair is exempt, because it lasts only while no spare
 answers, and so are clusters of three or four nodes.
 
+With that rule the scenario passed, with 10,681 acknowledgements.
+
 **No evidence reveals the rest.** `test_former_voters.py` pauses all three voters, copies their disks, replaces
 them and restores two. It checks that the three disks equal, byte for byte, those of a crash at that instant, and no
 other node answers in either history. Guarantee 16 requires a start after the crash, and a second test requires it too.
@@ -196,7 +200,8 @@ Giving C a vote is safe only if every later cold start needs C, also one with an
 
 Each write of the roster file allocates the next one's blocks, so a full disk can still store it. That does not hold
 on a copy-on-write file system, where the start waits for space as before. Only the last removed voter is recalled,
-so two provisional rosters never share an epoch.
+so two provisional rosters never share an epoch. `unusable_voters.full_disk` passed with its original sequence on a full
+ext4: 22 faults and 57,733 acknowledgements.
 
 Adding `add_voter` to the model needed three rules, and the existing code broke two of them:
 

@@ -1,7 +1,9 @@
-"""A silent member does not delay every resumed upload."""
+"""A silent or slow member does not delay resumed uploads."""
 
 import asyncio
 from types import SimpleNamespace
+
+import pytest
 
 from fedpace.errors import UnavailableError
 from fedpace.ledger.records import encode_value
@@ -32,13 +34,14 @@ class Peer:
         return encode_value(b"")
 
     async def count_calls(self, send_query):
-        """Return how many of five concurrent queries wait for this member."""
+        """Return how many of five concurrent queries call this member."""
         self.call_count = 0
         await asyncio.gather(*(send_query() for _ in range(5)))
+        await asyncio.sleep(0.01)  # A call that no query waits for ends.
         return self.call_count
 
 
-async def test_one_offset_query_at_a_time_waits_for_a_silent_member(tmp_path, monkeypatch):
+async def test_one_offset_query_at_a_time_calls_a_silent_member(tmp_path, monkeypatch):
     monkeypatch.setattr(broadcast, "time", clock := SimpleNamespace(monotonic=lambda: 0.0))
     peer, channel = Peer(), Channel()
     spool = Spool(SpoolFiles(tmp_path), Limits(), peer.broadcast, 1024, lambda: None, lambda: 0.0)
@@ -54,6 +57,34 @@ async def test_one_offset_query_at_a_time_waits_for_a_silent_member(tmp_path, mo
     await query_offset()
     peer.is_silent, clock.monotonic = False, lambda: 3.0
     assert await peer.count_calls(query_offset) == 5
+
+
+def register_optional_query(broadcast):
+    return broadcast.register_query(
+        "test", lambda _: asyncio.sleep(0, b"own"), int, bytes, skips_failing_members=True
+    )
+
+
+async def test_no_query_waits_for_a_member_that_has_failed():
+    peer, reply = Peer(), asyncio.get_running_loop().create_future()
+    query = register_optional_query(peer.broadcast)
+    await query(0)
+    peer.call = lambda *_, **__: reply
+    assert await asyncio.wait_for(query(0), 30) == {"node1": b"own", "node2": None}
+    reply.set_result(encode_value(b""))
+
+
+async def test_slow_node_fails_only_its_peers_optional_queries():
+    handlers = {}
+    replica = SimpleNamespace(node_name="node1")
+    node = Broadcast(replica, SimpleNamespace(add_handler=handlers.__setitem__), None)
+    register_optional_query(node)
+    node.register_query("required", lambda _: asyncio.sleep(0, b"own"), int, bytes)
+    assert await handlers["test"](encode_value(0)) == encode_value(b"own")
+    node.is_slow = lambda: True
+    assert await handlers["required"](encode_value(0)) == encode_value(b"own")
+    with pytest.raises(UnavailableError, match="node1 is slow"):
+        await handlers["test"](encode_value(0))
 
 
 async def test_other_queries_always_ask_a_silent_member():

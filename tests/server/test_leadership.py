@@ -3,6 +3,7 @@
 import asyncio
 import itertools
 from types import SimpleNamespace
+from unittest.mock import AsyncMock
 
 import pytest
 
@@ -97,18 +98,25 @@ async def test_standby_claims_only_with_evidence(
     assert bool(claims) == is_claim_expected
 
 
-async def test_slow_publisher_hands_its_role_to_the_fastest_voter():
-    replica, claims = create_replica("publisher"), asyncio.Queue()
-    replica.commit_record = claims.put
-    replica.state.get_publication_time, replica.wait_for_change = lambda: 9.0, asyncio.sleep
+@pytest.mark.parametrize(
+    ("slow_name", "is_slow_too", "expected_claims"),
+    [
+        ("publisher", False, [ClaimRecord("third", "publisher")]),
+        ("publisher", True, []),
+        ("standby", False, []),
+    ],
+)
+async def test_fast_voter_takes_the_role_of_a_slow_publisher(
+    slow_name, is_slow_too, expected_claims
+):
+    replica = create_replica("third")
+    replica.commit_record = AsyncMock()
     node = leadership.Leadership(replica, None, None)
-    for _ in range(3):
-        node.slowness.add_comparison(0.3, {"standby": 0.004, "third": 0.002}, 0.0)
-    task = asyncio.create_task(node.run(None))
-    await wait_until_async(claims.qsize)
-    task.cancel()
-    assert claims.get_nowait() == ClaimRecord("third", "publisher")
-    assert not node.can_publish()
+    for _ in range(3 * is_slow_too):
+        node.slowness.add_comparison(0.3, {"standby": 0.004, "publisher": 0.002}, 0.0)
+    await node.take_over_from(slow_name)
+    assert [call.args[0] for call in replica.commit_record.await_args_list] == expected_claims
+    assert node.can_publish() != is_slow_too
 
 
 async def test_failing_job_is_reported_until_it_succeeds():

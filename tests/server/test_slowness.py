@@ -1,14 +1,18 @@
 """A node counts as slow only if it stays much slower than most of its peers."""
 
+import asyncio
 import math
 import os
 import threading
 import time
+from unittest.mock import Mock
 
 import pytest
 
+from fedpace.deployment.certificates import create_authority
 from fedpace.ledger.records import Member
 from fedpace.runtime import delay_probe
+from fedpace.server.replica import slowness
 from fedpace.server.replica.slowness import SlownessState, select_peers
 from tests.support.waiting import wait_until
 
@@ -78,6 +82,33 @@ def test_voters_compare_with_voters_and_other_nodes_with_their_successors():
     members += [Member(name, "localhost", 1, 2) for name in "defgh"]
     assert [member.name for member in select_peers(members, "b")] == ["a", "c"]
     assert [member.name for member in select_peers(members, "e")] == ["f", "g", "h", "a"]
+
+
+async def test_fastest_peer_is_asked_to_take_the_roles_while_the_main_loop_is_blocked(
+    tmp_path, monkeypatch
+):
+    requests = []
+
+    async def answer_call(_, member, call, request, timeout_seconds):
+        if call.name == "read_delay":
+            return FAST_PEERS[member.name]
+        requests.append((member.name, call.name, request))
+
+    monkeypatch.setattr(slowness, "send_call", answer_call)
+    monkeypatch.setattr(slowness, "_INTERVAL_SECONDS", 0.01)
+    monkeypatch.setattr(delay_probe.DelayProbe, "get_typical_seconds", lambda _: 0.3)
+    members = [Member(name, "localhost", 1, 2, 3, 4) for name in ("slow", *FAST_PEERS)]
+    tls = create_authority().issue_node_files(tmp_path, "slow", [])
+    monitor = slowness.SlownessMonitor(
+        "slow", lambda: members, tmp_path, tls, Mock(), Mock(), None, Mock()
+    )
+    task = asyncio.create_task(monitor.run())
+    await asyncio.sleep(0)
+    wait_until(lambda: requests, timeout_seconds=30)
+    task.cancel()
+    await asyncio.wait([task])
+    assert requests[0] == ("first", "take_roles", "slow")
+    wait_until(lambda: all(item.name != "slowness" for item in threading.enumerate()))
 
 
 def test_probe_reports_slow_and_hung_fsyncs(tmp_path, monkeypatch):

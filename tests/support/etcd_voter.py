@@ -8,6 +8,7 @@ import shutil
 import signal
 import sys
 from pathlib import Path
+from unittest.mock import AsyncMock
 
 from fedpace.errors import UnavailableError
 from fedpace.ledger.records import Member
@@ -149,7 +150,7 @@ async def run_supervisor(
     task = asyncio.create_task(etcd_supervisor.run())
     if "TEST_SLOWNESS_MONITOR" in os.environ:
         monitor = SlownessMonitor(
-            voter.name, lambda: voters, directory, tls, server, client, etcd_supervisor
+            voter.name, lambda: voters, directory, tls, server, client, etcd_supervisor, AsyncMock()
         )
         start_supervised_task("slowness", monitor.run())
     asyncio.get_running_loop().add_signal_handler(signal.SIGTERM, task.cancel)

@@ -163,6 +163,7 @@ def start_services(
             storage.peer_server,
             storage.peer_client,
             storage.supervisor,
+            leadership.take_over_from,
         )
         assert isinstance(storage.log, EtcdLog)
         replica.delegation = Delegation(
@@ -172,6 +173,7 @@ def start_services(
             replica.delegation.run(partial(setattr, front_end.reader.shared, "is_leader_distant"))
         )
         leadership.slowness = slowness.state
+        broadcast.is_slow = lambda: leadership.slowness.is_slow
         group.create_task(slowness.run())
     group.create_task(backpressure.run(front_end.reader.shared))
     group.create_task(ingest.run())

@@ -49,9 +49,9 @@ def can_schedule_lose_commit(schedule, disabled_rule):
     return any(map(search.can_lose_commit, search.replay_schedule(bounds, schedule.split())))
 
 
-@pytest.mark.parametrize(("node_count", "change_count"), [(3, 2), (4, 1)])
-def test_every_reachable_state_is_safe_and_can_resume_service(node_count, change_count):
-    result = search.check_model(Bounds(node_count, change_count))
+@pytest.mark.parametrize("bounds", [Bounds(3, 2), Bounds(4, 1), Bounds(4, 1, added_node_count=1)])
+def test_every_reachable_state_is_safe_and_can_resume_service(bounds):
+    result = search.check_model(bounds)
     assert (result.violation, result.schedule) == ("", ())
 
 

@@ -224,6 +224,13 @@ class LocalMember:
         if name := next(filter(member_ids.__contains__, names), None):
             await membership.transfer_leadership(self._gateway, self.voter, member_ids[name])
 
+    async def take_leadership(self, leader: Member) -> None:
+        """Do nothing unless `leader` leads. Its own status would wait for its slow disk."""
+        status = await membership.read_member_status(self._gateway, self.voter)
+        members = await membership.list_members(self._gateway, self.voter)
+        if any(member.id == status.leader and member.belongs_to(leader) for member in members):
+            await membership.transfer_leadership(self._gateway, leader, status.header.member_id)
+
     @contextlib.contextmanager
     def _record_corruption(self) -> Iterator[None]:
         try:

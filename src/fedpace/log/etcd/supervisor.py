@@ -323,16 +323,18 @@ class EtcdSupervisor:
     def get_running_url(self) -> URL | None:
         return get_peer_url(self._member.voter) if self._phase == "running" else None
 
-    async def transfer_leadership(self, names: Sequence[str]) -> None:
-        if self._phase == "running":
-            await self._member.transfer_leadership(names)
+    async def take_leadership(self, name: str) -> None:
+        """If the voter `name` is etcd's leader, make this node's member the leader."""
+        if self._phase == "running" and (leader := self.client.voters.get(name)):
+            await self._member.take_leadership(leader)
 
     async def _resign_leadership(self) -> None:
         """Spare the others an election timeout."""
         names = [other.name for other in self.client.get_other_voters()]
         with contextlib.suppress(UnavailableError, TimeoutError):
             async with asyncio.timeout(_TRANSFER_TIMEOUT_SECONDS):
-                await self.transfer_leadership(names)
+                if self._phase == "running":
+                    await self._member.transfer_leadership(names)
 
     async def _join_when_possible(self) -> None:
         candidacy = self._candidacy

@@ -69,8 +69,6 @@ class Leadership:
                 elif not self.is_publisher():
                     self._publisher.release_obsolete_results()
                     await self._watch_publisher()
-                elif names := self.slowness.faster_names:
-                    await self._hand_over(names[0])
                 elif wait_seconds > 0:
                     await replica.wait_for_change(min(wait_seconds, 1.0))
                 else:
@@ -102,13 +100,14 @@ class Leadership:
                     self.job_errors[job.__name__] = str(error)
                 await asyncio.sleep(retry_seconds)
 
-    async def _hand_over(self, name: str) -> None:
+    async def take_over_from(self, slow_name: str) -> None:
         """A standby would claim the role only once a version is late, which it may never be."""
-        self.slowness.faster_names = []  # A refused record waits for the next comparison.
-        replica, member = self._replica, self._replica.state.members.get(name)
-        record = ClaimRecord(name, replica.node_name)
-        if member is not None and member.is_voter and await replica.commit_record(record):
-            _logger.info("handed over publication", next_publisher=name)
+        if self._replica.state.publisher == slow_name and self.can_publish():
+            await self._claim_role(slow_name)
+
+    async def _claim_role(self, publisher: str) -> None:
+        if await self._replica.commit_record(ClaimRecord(self._replica.node_name, publisher)):
+            _logger.info("took over publication", previous_publisher=publisher)
 
     def _get_seconds_until_due(self) -> float:
         return self._replica.state.get_publication_time() - self._replica.clock.get_time()
@@ -148,9 +147,7 @@ class Leadership:
             is_stopped = self._monitor.is_stopped(publisher)
             takeover_seconds = base_seconds + (0 if is_stopped else extension_seconds)
             if now - healthy_time > takeover_seconds or now > stall_time:
-                if await replica.commit_record(ClaimRecord(replica.node_name, publisher)):
-                    _logger.info("took over publication", previous_publisher=publisher)
-                return
+                return await self._claim_role(publisher)
 
     def _is_majority_reachable(self) -> bool:
         voters = [item.name for item in self._replica.state.members.values() if item.is_voter]

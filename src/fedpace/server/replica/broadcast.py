@@ -3,12 +3,12 @@
 import asyncio
 import math
 import time
-from collections import Counter
 from collections.abc import Awaitable, Callable
 from typing import TypeVar
 
 from fedpace.errors import UnavailableError
 from fedpace.ledger.records import Member
+from fedpace.runtime.tasks import start_supervised_task
 from fedpace.server.replica.replica import Replica
 from fedpace.transport.calls import Call
 from fedpace.transport.peer_calls import send_call, serve_call
@@ -23,6 +23,7 @@ class Broadcast:
         self, replica: Replica, peer_server: PeerServer | None, peer_client: PeerClient | None
     ) -> None:
         self._replica, self._peer_server, self._peer_client = replica, peer_server, peer_client
+        self.is_slow: Callable[[], bool] = lambda: False  # In a cluster, the node's monitor tells.
 
     def register_query(
         self,
@@ -36,27 +37,30 @@ class Broadcast:
     ) -> Callable[[_Query], Awaitable[dict[str, _Answer | None]]]:
         """Serve `answer_query` to peers, and return a function that calls it on all members.
 
-        With `skips_failing_members`, only one query at a time waits for a member that did not
-        answer its last one. The others get None for it at once, for twice `timeout_seconds`.
+        With `skips_failing_members`, no query waits for a member that failed one within twice
+        `timeout_seconds`. One at a time still calls it, to notice its recovery. A slow node fails
+        such queries on purpose, since its late answers would delay every caller.
         """
         call = Call[_Query, _Answer](name, query_type, answer_type)
-        skip_deadlines, pending_counts = dict[str, float](), Counter[str]()
+        skip_deadlines, probes = dict[str, float](), dict[str, asyncio.Task[_Answer | None]]()
 
         async def query_member(member: Member, query: _Query) -> _Answer | None:
             if member.name == self._replica.node_name or self._peer_client is None:
                 return await answer_query(query)
-            is_failing = time.monotonic() < skip_deadlines.get(member.name, -math.inf)
-            if is_failing and pending_counts[member.name]:
-                return None
-            pending_counts[member.name] += 1
+            if time.monotonic() >= skip_deadlines.get(member.name, -math.inf):
+                return await call_member(self._peer_client, member, query)
+            if member.name not in probes or probes[member.name].done():
+                probe = call_member(self._peer_client, member, query)
+                probes[member.name] = start_supervised_task(f"probe of {name}", probe)
+            return None
+
+        async def call_member(client: PeerClient, member: Member, query: _Query) -> _Answer | None:
             try:
-                answer = await send_call(self._peer_client, member, call, query, timeout_seconds)
+                answer = await send_call(client, member, call, query, timeout_seconds)
             except UnavailableError:
                 if skips_failing_members:
                     skip_deadlines[member.name] = time.monotonic() + 2 * timeout_seconds
                 return None
-            finally:
-                pending_counts[member.name] -= 1
             skip_deadlines.pop(member.name, None)
             return answer
 
@@ -65,6 +69,11 @@ class Broadcast:
             calls = (query_member(member, query) for member in members.values())
             return dict(zip(members, await asyncio.gather(*calls), strict=True))
 
+        async def answer_peer(query: _Query) -> _Answer:
+            if skips_failing_members and self.is_slow():
+                raise UnavailableError(f"node={self._replica.node_name} is slow")
+            return await answer_query(query)
+
         if self._peer_server is not None:
-            serve_call(self._peer_server, call, answer_query)
+            serve_call(self._peer_server, call, answer_peer)
         return query_members

@@ -1,17 +1,17 @@
-"""Decides whether this node is much slower than its peers, and then gives up etcd's leadership.
+"""Decides whether this node is much slower than its peers, and then gives up its roles.
 
-A slow node also lets another voter publish, and fails `/ready`. Each node measures only itself, so
-the distance between sites does not count. The comparison is relative, so nothing moves while all
-nodes are slow. Safety never depends on the result. See journal/slow-nodes.md.
+A slow node fails `/ready`, and asks its fastest peer to take etcd's leadership and publication. Its
+main event loop may need seconds for each iteration, so none of this runs there. Each node measures
+only itself, so the distance between sites does not count. The comparison is relative, so nothing
+moves while all nodes are slow. Safety never depends on the result. See journal/slow-nodes.md.
 """
 
 import asyncio
 import math
 import time
-from collections.abc import Callable, Collection, Iterator, Mapping
+from collections.abc import Awaitable, Callable, Collection, Iterator, Mapping
 from contextlib import suppress
 from pathlib import Path
-from typing import NoReturn
 
 import structlog
 
@@ -21,6 +21,7 @@ from fedpace.log.etcd.ping import MemberPing
 from fedpace.log.etcd.supervisor import EtcdSupervisor
 from fedpace.protocol.admin_messages import Problem
 from fedpace.runtime.delay_probe import NORMAL_DELAY_SECONDS, DelayProbe
+from fedpace.runtime.loop_thread import run_in_loop_thread
 from fedpace.transport.calls import Call
 from fedpace.transport.peer_calls import send_call, serve_call
 from fedpace.transport.peers import PeerClient, PeerServer
@@ -28,6 +29,7 @@ from fedpace.transport.tls import TlsFiles
 
 # Release 0.3.0 has no handler, so such a peer never counts as faster.
 _READ_DELAY = Call[None, float]("read_delay", None, float)
+_TAKE_ROLES = Call[str, None]("take_roles", str, None)  # From the node with that name.
 # The caller is the slow one. A timeout of its own making would restart the count of comparisons.
 _INTERVAL_SECONDS, _TIMEOUT_SECONDS = 0.5, 5.0
 # A node becomes slow above twice the normal delay and twice this ratio, and stays slow above once.
@@ -116,12 +118,16 @@ class SlownessMonitor:
         peer_server: PeerServer,
         peer_client: PeerClient,
         supervisor: EtcdSupervisor | None,
+        take_publication: Callable[[str], Awaitable[None]],
     ) -> None:
+        """`take_publication` makes this node the publisher, if the named node is that."""
         self._node_name, self._get_members = node_name, get_members
-        self._peer_client, self._supervisor = peer_client, supervisor
+        self._supervisor, self._take_publication = supervisor, take_publication
+        self._peer_client = PeerClient(tls, peer_client.identity)  # For the comparisons' loop.
         ping = MemberPing(tls, lambda: supervisor.get_running_url() if supervisor else None)
         self._probe, self.state = DelayProbe(directory, ping.send_request), SlownessState()
         serve_call(peer_server, _READ_DELAY, self._answer_call)
+        serve_call(peer_server, _TAKE_ROLES, self._take_roles)
 
     def find_problems(self) -> Iterator[Problem]:
         if self.state.is_slow:
@@ -131,19 +137,32 @@ class SlownessMonitor:
                 "much longer than on its peers",
             )
 
-    async def run(self) -> NoReturn:
+    async def run(self) -> None:
         with self._probe.run_thread():
+            await run_in_loop_thread("slowness", self._compare_repeatedly)
+
+    async def _compare_repeatedly(self) -> None:
+        try:
             while True:
                 await asyncio.sleep(_INTERVAL_SECONDS)
                 await self._compare_delays()
+        finally:
+            await self._peer_client.close()
+
+    async def _take_roles(self, slow_name: str) -> None:
+        if self._supervisor is not None:
+            with suppress(UnavailableError):
+                await self._supervisor.take_leadership(slow_name)
+        await self._take_publication(slow_name)
 
     async def _answer_call(self, _: None) -> float:
         return max(self._probe.get_upper_seconds(), self.state.get_held_delay(time.monotonic()))
 
     async def _compare_delays(self) -> None:
-        state, peer_delays = self.state, {}
+        state, peer_delays, peers = self.state, {}, []
         if state.needs_comparison(self._probe.get_typical_seconds()):
-            peers = select_peers(self._get_members(), self._node_name)
+            # The copy is one operation, which the main thread cannot interleave with a change.
+            peers = select_peers(list(self._get_members()), self._node_name)
             delays = await asyncio.gather(*map(self._read_delay, peers))
             peer_delays = {peer.name: seconds for peer, seconds in zip(peers, delays, strict=True)}
         was_slow, delay_seconds = state.is_slow, self._probe.get_typical_seconds()
@@ -152,9 +171,12 @@ class SlownessMonitor:
             _logger.warning("node is slow", delay_seconds=delay_seconds, peer_delays=peer_delays)
         elif was_slow and not state.is_slow:
             _logger.info("node is no longer slow")
-        if state.faster_names and self._supervisor is not None:
-            with suppress(UnavailableError):  # The next comparison repeats it.
-                await self._supervisor.transfer_leadership(state.faster_names)
+        for peer in peers:
+            if peer.is_voter and [peer.name] == state.faster_names[:1]:
+                with suppress(UnavailableError):  # The next comparison repeats it.
+                    await send_call(
+                        self._peer_client, peer, _TAKE_ROLES, self._node_name, _TIMEOUT_SECONDS
+                    )
 
     async def _read_delay(self, member: Member) -> float:
         try:
