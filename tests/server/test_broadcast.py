@@ -18,11 +18,12 @@ from fedpace.transport.channel import Channel
 
 
 class Peer:
-    """The only other member, and the client that calls it."""
+    """The other members, and the client that calls them."""
 
-    def __init__(self):
+    def __init__(self, node_count=2):
         self.is_silent, self.call_count = True, 0
-        members = {name: SimpleNamespace(name=name) for name in ("node1", "node2")}
+        names = [f"node{index + 1}" for index in range(node_count)]
+        members = {name: SimpleNamespace(name=name) for name in names}
         replica = SimpleNamespace(node_name="node1", state=SimpleNamespace(members=members))
         self.broadcast = Broadcast(replica, None, self)
 
@@ -105,3 +106,18 @@ async def test_status_awaits_a_distant_node(monkeypatch):
     )
     assert await StatusCollector(services)._check_quorum()
     assert options["timeout_seconds"] > 6 * round_trip_seconds
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no node knows which one has a part")
+async def test_calls_of_an_offset_query_do_not_grow_with_the_node_count(tmp_path):
+    async def count_calls(node_count):
+        peer, channel = Peer(node_count), Channel()
+        peer.is_silent = False
+        files = SpoolFiles(tmp_path)
+        Spool(files, Limits(), peer.broadcast, 1024, lambda: None, lambda: 0.0).add_handlers(
+            channel
+        )
+        await channel.call(FIND_PARTIAL, PartialUpload("key", "meter", 0, 1024))
+        return peer.call_count
+
+    assert await count_calls(48) <= 2 * await count_calls(12)
