@@ -49,11 +49,7 @@ def check_metric_sums(evidence: Evidence) -> Verdict:
     """
     verdict = Verdict()
     candidate_indexes, served_counts = _count_logged_reports(evidence)
-    decided_counts = {
-        decision.candidate_version: decision.report_count
-        for _, decision in list_decisions(evidence)
-        if decision.reason == "accepted"
-    }
+    decided_counts = _count_accepting_reports(evidence)
     for sample in evidence.run.metric_samples:
         row, indexes = evidence.versions.get(sample.version), decode_report_indexes(sample.counters)
         digest, served_count = row and row.served_digest, sample.counters.get(SERVED_COUNTER, 0)
@@ -75,6 +71,26 @@ def check_metric_sums(evidence: Evidence) -> Verdict:
             decided_counts.get(sample.version),
         )
     return verdict
+
+
+def _count_accepting_reports(evidence: Evidence) -> dict[int, int]:
+    """Return by accepted version the fewest reports with which its weights were accepted.
+
+    A version without applied updates has its parent's weights. Their next acceptance computes
+    another threshold, and restarts their sums.
+    """
+    acceptances = [
+        (row, decision.report_count)
+        for _, decision in list_decisions(evidence)
+        if decision.reason == "accepted"
+        and (row := evidence.versions.get(decision.candidate_version))
+    ]
+    return {
+        row.version: min(
+            count for other, count in acceptances if other.served_digest == row.served_digest
+        )
+        for row, _ in acceptances
+    }
 
 
 def _count_logged_reports(
