@@ -110,6 +110,7 @@ A model that wrote none of the code followed the tutorial with a wheel of ce1def
 | The guides implied that a plan resets manual promotion, that the stage `none` exists, that a threshold needs 400 devices, and that excluded devices are served at once | Corrected |
 | After the abort, "Loss by group" kept one row from a version that had never been served | Open; the row names its version |
 | With a third of the fleet in the canary, a trial stayed at 197 reports until the abort cancelled it, about 30 s later | Not investigated; a threshold needs nearly all of a small fleet |
+| Beside four devices that trained without validation, one that kept checking in and never uploaded held the first trial, as a slow device, for all 120 s of a test | Open; the longest hold was not measured |
 | `model export` leaves no audit entry, unlike `export` | Left: any device can download those weights |
 
 Of 62 respellings of the CSV file for `enroll --labels` and `label import`, none was misread. Labels are text, so `north.` and `2,0` stay as typed, and `label import` stores every column unless `--labels` selects some.

@@ -54,10 +54,10 @@ def test_upgrade_keeps_receipts_versions_served_model_and_clients(
     with old_release.start_cluster(tmp_path, node_count) as cluster:
         connection = cluster.connection
         token = old_release.run_fedpace("token", tmp_path, "old meter").strip()
-        _, initial_weights = read_served_model(connection)
+        initial_digest = get_metadata(cluster).inference.digest
         with run_traffic(connection) as identities:
             wait_for_seals(cluster)
-            wait_until(lambda: read_served_model(connection)[1] != initial_weights)
+            wait_until(lambda: get_metadata(cluster).inference.digest != initial_digest)
         old_release.run_fedpace("pause", tmp_path, "--yes")
         wait_until(
             lambda: all(item.status != "pending" for item in read_receipts(connection, identities))
