@@ -26,10 +26,10 @@ UNBOUNDED_STALENESS = 1_000_000
 _AXES: dict[str, tuple[float, ...]] = {
     "exponent": (0, 0.25, 0.5, 0.75, 1, 1.5, 2, 4),
     "momentum": (0, 0.5, 0.8, 0.9, 0.97),
-    "buffer_size": tuple(2**power for power in range(2, 12)),
+    "buffer_size": tuple(2**power for power in range(12)),
     "decay_per_hour": (0, 0.5, 2, 8, 32),
-    "averaging_fraction": (0.015, 0.05, 0.15, 0.3),
-    "second_moment_decay": (0.5, 0.9, 0.99, 0.999, 0.9999),
+    "averaging_fraction": (0, 0.005, 0.015, 0.05, 0.15, 0.3),
+    "second_moment_decay": (0.5, 0.9, 0.99, 0.999, 0.9999, 0.99999),
     "max_staleness": (0, 1, 4, 16, 64, UNBOUNDED_STALENESS),
 }
 _RATE_RATIO = 1.6
@@ -44,8 +44,9 @@ _FIRST_OPTIONS = {
     "second_moment_decay": 0.99,
     "max_staleness": UNBOUNDED_STALENESS,
 }
-# One trial in this many is for server SGD, and one in as many of the rest is a random move.
-_SGD_PERIOD, _RANDOM_PERIOD = 8, 3
+# One trial in this many is for the optimizer that is behind, and one in as many of the rest is a
+# random move.
+_ALTERNATIVE_PERIOD, _RANDOM_PERIOD = 8, 3
 # A trial records its loss at these hours. It stops if that exceeds the best trial's at half the
 # time, since it is then over twice as slow.
 _CHECK_HOURS, _HOLD_HOURS = (1, 2, 4), (6, 6.5, 7, 7.5, 8)
@@ -120,14 +121,17 @@ def _is_same_trial(left: Options, right: Options) -> bool:
 def add_trial(case: Case, options: Options | None = None) -> None:
     """Run and record `options`, by default the search's next."""
     trials, task = read_trials(case), ScaleTask(0, case.problem)
-    optimizer = "sgd" if len(trials) % _SGD_PERIOD == _SGD_PERIOD - 1 else "adam"
+    optimizer = (trials[0]["options"] if trials else _FIRST_OPTIONS)["optimizer"]
+    if len(trials) % _ALTERNATIVE_PERIOD == _ALTERNATIVE_PERIOD - 1:
+        optimizer = "sgd" if optimizer == "adam" else "adam"
     ranked = [item["options"] for item in trials if item["options"]["optimizer"] == optimizer]
     if options is None and ranked:
         candidates = _generate_candidates(ranked, np.random.default_rng())
         options = next(x for x in candidates if not any(_is_same_trial(x, y) for y in ranked))
     elif options is None:
-        sgd_options = {"optimizer": "sgd", "learning_rate": 2.0}
-        options = trials[0]["options"] | sgd_options if trials else _FIRST_OPTIONS
+        rate = 2.0 if optimizer == "sgd" else _FIRST_OPTIONS["learning_rate"]
+        options = trials[0]["options"] if trials else _FIRST_OPTIONS
+        options = options | {"optimizer": optimizer, "learning_rate": rate}
     with np.errstate(all="ignore"):
         best = trials[0]["losses"] if trials else []
         losses = _run_trial(task, load_jobs(case, 0, task), options, best)
