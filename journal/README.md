@@ -8,6 +8,7 @@ Each file records one design decision: the problem, every option with its number
 - [A rollback holds: the pin](pin.md)
 - [A slow node gives up its roles](slow-nodes.md)
 - [The cost of each further node](large-clusters.md)
+- [Unseen problems at scale](unseen-problems.md)
 - [Uploads between distant sites](sites.md)
 - [A second model](second-model.md)
 - [A threshold for each served version](thresholds.md)

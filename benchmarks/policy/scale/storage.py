@@ -1,4 +1,4 @@
-"""Keeps generated rows, job streams and the compiled kernel between runs: about 2.5 GB in all."""
+"""Keeps generated rows, job streams and the compiled kernel between runs: about 3.6 GB in all."""
 
 import hashlib
 import os

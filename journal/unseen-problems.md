@@ -1,0 +1,40 @@
+# Unseen problems at scale
+
+The policy's designer has seen or tuned on most of the scale suite, so a final figure needs other problems. `scale_unseen` has six. Their author, a model, had not read the policy, and ran only FedBuff and central Adam on them. This entry describes no problem, so that a policy's designer may read it.
+
+## Local training
+
+Each local rate is the best of a half-decade grid in 100 rounds of plain federated averaging, as in the small suite.
+
+One assignment of local optimizers was changed. With its first optimizer, one problem held a loss of 1.668 after six trials, where 1,000 central steps reach 1.339. No user would keep that, so it exchanged optimizers with a second problem. After six trials the first then held 1.329, and the second 0.057 instead of 0.029. Both searches started again.
+
+## Baselines
+
+The search ran on seed 0. It was followed by moves of two grid steps, by small staleness bounds, by the other server optimizer at the best options, and by every neighbour of the best trial until none was better.
+
+| Problem | Trials | Held loss after 46 trials | At the end | Loss reduction from hour 6 to 8, seeds 1 to 3 |
+|---|---|---|---|---|
+| `meter_anomaly` | 94 | 0.4053 | 0.4053 | 1.6 to 1.9% |
+| `feeder_voltage` | 107 | 0.0349 | 0.0313 | 4.2 to 5.8% |
+| `theft` | 104 | 0.0354 | 0.0324 | 4.6 to 7.0% |
+| `load_signature` | 117 | 0.0770 | 0.0763 | 3.8 to 6.0% |
+| `battery_survival` | 80 | 1.3226 | 1.3226 | 0.2 to 0.7% |
+| `solar_quantiles` | 148 | 0.1258 | 0.1207 | 1.4 to 2.6% |
+
+- 46 trials left up to 10% of the loss, so the 20 to 30 trials of the other parts may leave as much.
+- The search gave server SGD one trial in eight even where it led. Now the leading optimizer gets seven.
+- The grids of `averaging_fraction` and `second_moment_decay` were widened, because an optimum was at an edge. Neither moved.
+- The curve of `battery_survival` is flat, so its speed-up is the most sensitive to noise.
+
+## Buffers below 4 were a wrong turn
+
+Two optima were at the smallest `buffer_size`, 4, so the grid was extended to 1. `theft` got worse (0.0332 at 2). `feeder_voltage` improved in the replica, but not in the simulator, which decides the score:
+
+| `buffer_size` | Replica, seed 0 | Simulator, seed 0 | Simulator, seeds 1 to 3 |
+|---|---|---|---|
+| 1 | 0.0306 | 0.0322 | 0.0381, 0.0351, 0.0353 |
+| 2 | 0.0307 | 0.0313 | |
+| 4 | 0.0313 | 0.0314 | 0.0355, 0.0334, 0.0317 |
+| 8 | 0.0314 | 0.0312 | |
+
+The cause of the difference was not examined. The grid ends at 4 again, and the trials below it were deleted, since the best trial becomes the baseline.
