@@ -32,6 +32,12 @@ def measure_throughput(
     concurrency: options.Concurrency = 256,
     rate: options.Rate = None,
     reconnects: options.Reconnects = True,
+    splits_connection: Annotated[
+        bool, Option("--two-connections", help="Close the connection between download and upload.")
+    ] = False,
+    resumes_session: Annotated[
+        bool, Option("--resume", help="TLS 1.2, and a cycle's second connection resumes its first.")
+    ] = False,
     uses_tls: options.UsesTls = True,
     is_compact: options.IsCompact = True,
     audit_stride: options.AuditStride = 1,
@@ -46,7 +52,14 @@ def measure_throughput(
     """Cycles per second, latency, CPU and memory; then every receipt and `verify`."""
     server_cpus, load_cpus = split_cpus(server_cpu_count)
     workload = Cycles(
-        duration_seconds, device_count, concurrency, rate, reconnects, is_compact=is_compact
+        duration_seconds,
+        device_count,
+        concurrency,
+        rate,
+        reconnects,
+        is_compact=is_compact,
+        splits_connection=splits_connection,
+        resumes_session=resumes_session,
     )
     arguments = installation.format_init_arguments(node_count, parameter_count, uses_tls)
     with installation.run_local_cluster(

@@ -8,7 +8,7 @@ import asyncio
 import ssl
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
-from typing import cast
+from typing import Any, cast
 from urllib.parse import urlsplit
 
 import httptools
@@ -141,6 +141,23 @@ class HttpConnection(asyncio.Protocol):
             self._future.set_exception(error)
 
 
+@dataclass(slots=True)
+class TlsResumption:
+    """One device's TLS session. It acts as the context, since `create_connection` takes none."""
+
+    context: ssl.SSLContext
+    session: ssl.SSLSession | None = None
+    was_resumed: bool = False  # Of the last connection.
+
+    def wrap_bio(self, *arguments: Any, **options: Any) -> ssl.SSLObject:
+        return self.context.wrap_bio(*arguments, **options | {"session": self.session})
+
+    def store_session(self, transport: asyncio.BaseTransport) -> None:
+        if (connection := transport.get_extra_info("ssl_object")) is not None:
+            self.was_resumed = connection.session_reused
+            self.session = connection.session
+
+
 class ConnectionPool:
     """The idle connections to one node."""
 
@@ -158,11 +175,12 @@ class ConnectionPool:
         timeout_seconds: float,
         consume_body: BodyConsumer | None = None,
         own_connections: list[HttpConnection] | None = None,
+        resumption: TlsResumption | None = None,
     ) -> Response:
         """With `own_connections`, the idle connections are those instead of the shared ones."""
         idle_connections = self._idle_connections if own_connections is None else own_connections
         connection = self._pop_idle_connection(idle_connections)
-        connection = connection or await self._connect(timeout_seconds)
+        connection = connection or await self._connect(timeout_seconds, resumption)
         self.active_count += 1
         try:
             response = await connection.send_request(
@@ -189,9 +207,14 @@ class ConnectionPool:
             connection.close()
         return None
 
-    async def _connect(self, timeout_seconds: float) -> HttpConnection:
+    async def _connect(
+        self, timeout_seconds: float, resumption: TlsResumption | None
+    ) -> HttpConnection:
+        context: Any = self._ssl_context and (resumption or self._ssl_context)
         async with asyncio.timeout(timeout_seconds):
-            _, connection = await self._loop.create_connection(
-                HttpConnection, self._host, self._port, ssl=self._ssl_context
+            transport, connection = await self._loop.create_connection(
+                HttpConnection, self._host, self._port, ssl=context
             )
+        if resumption is not None:
+            resumption.store_session(transport)
         return connection

@@ -5,6 +5,7 @@ import hashlib
 import itertools
 import math
 import random
+import ssl
 import struct
 import time
 from collections.abc import Callable
@@ -14,7 +15,14 @@ from pathlib import Path
 import msgspec
 import xxhash
 
-from benchmarks.load.http import BodyConsumer, ConnectionPool, HttpConnection, Request, Response
+from benchmarks.load.http import (
+    BodyConsumer,
+    ConnectionPool,
+    HttpConnection,
+    Request,
+    Response,
+    TlsResumption,
+)
 from benchmarks.load.results import CheckFailedError, LoadResult
 from benchmarks.load.traffic import Payload
 from fedpace.deployment.connection import load_connection
@@ -45,6 +53,7 @@ class Device:
     node_index: int  # The node that answered last; a failure moves the device to the next one.
     # The device's own connection, to the node at `node_index`. None: it uses shared connections.
     connections: list[HttpConnection] | None = None
+    resumption: TlsResumption | None = None  # None: every handshake is a full one.
 
     def close_connections(self) -> None:
         while self.connections:
@@ -83,6 +92,11 @@ class LoadSession:
 
     def choose_node(self) -> int:
         return self.random.randrange(len(self._pools))
+
+    def enable_resumption(self, device: Device) -> None:
+        """Use TLS 1.2 with session tickets, as the reference firmware does."""
+        self._connection.ssl_context.maximum_version = ssl.TLSVersion.TLSv1_2
+        device.resumption = TlsResumption(self._connection.ssl_context)
 
     def create_device(self, index: int) -> Device:
         self.change_identity(device := Device(0, "", "", self.choose_node()), index)
@@ -206,6 +220,7 @@ class LoadSession:
                     timeout_seconds,
                     start_attempt() if start_attempt else None,
                     device.connections,
+                    device.resumption,
                 )
             except OSError as error:
                 cause = type(error).__name__

@@ -59,6 +59,9 @@ class Cycles:
     # A cycle ends at its first failure, or after this long without a response. None: it retries.
     attempt_timeout_seconds: float | None = None
     uploads: bool = True  # False: a cycle is only a check-in.
+    # Both need `reconnects`. The upload has its own connection, and that resumes the first one.
+    splits_connection: bool = False
+    resumes_session: bool = False
 
     async def run(self, session: LoadSession, share: Share) -> None:
         devices = share.get_devices(self.device_count, self.first_index)
@@ -72,6 +75,8 @@ class Cycles:
             """Check in with one device after another until one is told to train."""
             device = Device(0, "", "", session.choose_node())
             device.connections = [] if self.reconnects else None
+            if self.resumes_session:
+                session.enable_resumption(device)
             if self.rate is None:  # Or all cycles would collect at the slowest machine.
                 session.balance_device(device)
             is_finished = False
@@ -117,11 +122,15 @@ class Cycles:
             session.result.add_count("wait_count")
             return False
         await session.download_model(device, check_in)
+        if self.splits_connection:
+            device.close_connections()
         if self.reconnects:
             device.headers += "Connection: close\r\n"
         upload_seconds = session.get_time()
         _require_receipt(await session.upload_update(device, check_in, next(payloads)))
         session.record_latency("acknowledgement", upload_seconds)
+        if device.resumption:
+            session.result.add_count("resumed_count", device.resumption.was_resumed)
         return True
 
 

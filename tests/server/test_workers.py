@@ -1,6 +1,9 @@
 """A node keeps its promises while one of its worker processes is paused, killed or replaced."""
 
 import contextlib
+import socket
+import ssl
+from urllib.parse import urlsplit
 
 import psutil
 import pytest
@@ -88,6 +91,29 @@ def test_killed_workers_are_replaced_and_partial_uploads_survive(start_cluster):
     assert device.upload_range(base, payload, 100, len(payload)).status == 200
     assert device.wait_for_outcome(base)["status"] == "applied"
     assert run_json("verify", cluster.directory)["update_count"] == 2
+
+
+@pytest.mark.parametrize("version", [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3])
+def test_tls_session_resumes_in_another_worker(start_cluster, version):
+    cluster, (first, second) = start_nodes(start_cluster, node_assignments=['tls="on"'])
+    url, context = urlsplit(cluster.connection.urls[0]), cluster.connection.ssl_context
+    context.maximum_version = version
+
+    def request_session(session):
+        with context.wrap_socket(
+            socket.create_connection((url.hostname, url.port), timeout=30),
+            server_hostname=url.hostname,
+            session=session,
+        ) as connection:
+            connection.sendall(b"GET /ready HTTP/1.1\r\nhost: node\r\n\r\n")
+            assert connection.recv(4096).startswith(b"HTTP/1.1 ")
+            return connection.session, connection.session_reused
+
+    with pause_process(second):
+        session, is_resumed = request_session(None)
+    assert not is_resumed
+    with pause_process(first):
+        assert request_session(session)[1]
 
 
 def test_revocation_during_a_pause_holds_for_a_cached_download(start_cluster):

@@ -1,5 +1,6 @@
 """Costly key exchanges are limited, and no client is refused for that."""
 
+import asyncio
 import contextlib
 import ssl
 from types import SimpleNamespace
@@ -8,7 +9,7 @@ import pytest
 from hypothesis import given, strategies
 
 from fedpace.deployment.certificates import create_authority
-from fedpace.transport.http import device_tls
+from fedpace.transport.http import device_tls, ticket_keys
 
 _GROUP_IDS = {"prime256v1": b"\x00\x17", "secp384r1": b"\x00\x18", "X25519": b"\x00\x1d"}
 
@@ -60,6 +61,43 @@ def test_only_frequent_costly_handshakes_get_a_retry_request(
     assert [is_retry_requested(contexts, hello) for _ in range(3)] == [False, *[is_limited] * 2]
     clock.seconds += 1
     assert not is_retry_requested(contexts, hello)
+
+
+def perform_handshake(contexts, client_context, session=None):
+    """Return the client's end of a completed TLS 1.2 handshake."""
+    to_client, to_server = ssl.MemoryBIO(), ssl.MemoryBIO()
+    client = client_context.wrap_bio(to_client, to_server, session=session)
+    context = contexts.select_context(SimpleNamespace(peek_bytes=lambda: b""))
+    server = context.wrap_bio(to_server, to_client, server_side=True)
+    for end in [client, server] * 2:
+        with contextlib.suppress(ssl.SSLWantReadError):
+            end.do_handshake()
+    client.do_handshake()
+    return client
+
+
+async def test_ticket_resumes_only_under_its_key_until_the_rotation(tmp_path, monkeypatch):
+    files = create_authority().issue_node_files(tmp_path, "node", [])
+    client_context = ssl.create_default_context(cafile=files.authority_path)
+    client_context.check_hostname, client_context.maximum_version = False, ssl.TLSVersion.TLSv1_2
+
+    def is_resumed(issuer, contexts):
+        session = perform_handshake(issuer, client_context).session
+        return perform_handshake(contexts, client_context, session).session_reused
+
+    key = ticket_keys.TicketKey()
+    first, second = (device_tls.DeviceContexts(files, key) for _ in range(2))
+    assert not is_resumed(first, second)  # A key of zeros is never used.
+    key.randomize_bytes()
+    assert is_resumed(first, second)
+    old_session, old_key = perform_handshake(first, client_context).session, bytes(key)
+    monkeypatch.setattr(ticket_keys, "ROTATION_SECONDS", 0)
+    rotation = asyncio.create_task(ticket_keys.rotate_ticket_key(key))
+    while bytes(key) == old_key:
+        await asyncio.sleep(0)
+    rotation.cancel()
+    assert not perform_handshake(first, client_context, old_session).session_reused
+    assert is_resumed(second, first)
 
 
 @given(strategies.binary(max_size=300))

@@ -17,6 +17,7 @@ from fedpace.ledger.records import Member
 from fedpace.server.replica.replica import Replica
 from fedpace.transport.calls import Call
 from fedpace.transport.channel import Channel
+from fedpace.transport.http.ticket_keys import TicketKey
 
 
 class SharedValues(ctypes.Structure):
@@ -24,6 +25,7 @@ class SharedValues(ctypes.Structure):
 
     _fields_ = (
         ("view_number", ctypes.c_int64),
+        ("ticket_key", TicketKey),
         ("is_leader_distant", ctypes.c_bool),  # See `Delegation`.
         ("excess_seconds", ctypes.c_double),
         ("is_limiting_commits", ctypes.c_bool),

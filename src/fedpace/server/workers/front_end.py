@@ -26,6 +26,7 @@ from fedpace.server.workers.pool import WorkerSupervisor, choose_worker_count
 from fedpace.server.workers.worker import WorkerConfig
 from fedpace.transport.channel import Channel, SocketChannel
 from fedpace.transport.http.server import serve_http
+from fedpace.transport.http.ticket_keys import rotate_ticket_key
 from fedpace.transport.peers import PeerServer
 from fedpace.transport.stream_server import create_listener
 from fedpace.transport.tls import TlsFiles
@@ -85,9 +86,12 @@ class FrontEnd:
                     listener,
                     tls=tls if config.is_tls_enabled() else None,
                     max_discard_bytes=get_max_payload_length(state.schema),
+                    ticket_key=shared.ticket_key,
                     on_refusal=self.activity.record_refused_connection,
                 )
             )
+        shared.ticket_key.randomize_bytes()
+        group.create_task(rotate_ticket_key(shared.ticket_key))
         self._view_writer = ViewWriter(replica, store, shared)
         self._view_writer.add_handlers(self.channel)
         self.reader = ViewReader(self.channel, shared)

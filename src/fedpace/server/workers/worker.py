@@ -160,6 +160,7 @@ class _Worker:
             listener,
             tls=self._tls if self._config.node.is_tls_enabled() else None,
             max_discard_bytes=get_max_payload_length(self._schema),
+            ticket_key=self._reader.shared.ticket_key,
             process_count=self._config.worker_count,
             on_refusal=self._activity.record_refused_connection,
         )

@@ -11,6 +11,7 @@ import ssl
 import time
 from functools import partial
 
+from fedpace.transport.http.ticket_keys import TicketKey, set_ticket_key
 from fedpace.transport.socket_stream import SocketStream
 from fedpace.transport.tls import ReloadingContext, TlsFiles
 
@@ -26,17 +27,37 @@ _MAX_HELLO_BYTES = 2048
 
 
 class DeviceContexts:
-    def __init__(self, files: TlsFiles) -> None:
-        self._context = ReloadingContext(files, partial(_create_context, files))
-        self._p256_context = ReloadingContext(files, partial(_create_context, files, "prime256v1"))
+    """A change of `ticket_key` applies from the next handshake on."""
+
+    def __init__(self, files: TlsFiles, ticket_key: TicketKey | None = None) -> None:
+        self._files, self._ticket_key = files, ticket_key or TicketKey()
+        self._applied_key = bytes(self._ticket_key)
+        self._context = ReloadingContext(files, self._create_context)
+        self._p256_context = ReloadingContext(files, partial(self._create_context, "prime256v1"))
         self._next_costly_time = 0.0
 
     def select_context(self, stream: SocketStream) -> ssl.SSLContext:
+        if (key := bytes(self._ticket_key)) != self._applied_key:
+            self._applied_key = key
+            for context in (self._context, self._p256_context):
+                set_ticket_key(context.get_current(), key)
         if has_avoidable_costly_share(stream.peek_bytes()[:_MAX_HELLO_BYTES]):
             if (now := time.monotonic()) < self._next_costly_time:
                 return self._p256_context.get_current()
             self._next_costly_time = now + _COSTLY_INTERVAL_SECONDS
         return self._context.get_current()
+
+    def _create_context(self, curve_name: str | None = None) -> ssl.SSLContext:
+        context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+        context.load_cert_chain(self._files.certificate_path, self._files.key_path)
+        # Many embedded TLS stacks have no TLS 1.3.
+        context.minimum_version = ssl.TLSVersion.TLSv1_2
+        context.options |= ssl.OP_NO_RENEGOTIATION
+        context.num_tickets = 1
+        set_ticket_key(context, self._applied_key)
+        if curve_name is not None:
+            context.set_ecdh_curve(curve_name)
+        return context
 
 
 def has_avoidable_costly_share(client_hello: bytes) -> bool:
@@ -61,15 +82,3 @@ def _split_vector(data: bytes, length_bytes: int) -> tuple[bytes, bytes]:
     """Return the content of the length-prefixed vector at the start of `data`, and the rest."""
     end = length_bytes + int.from_bytes(data[:length_bytes])
     return data[length_bytes:end], data[end:]
-
-
-def _create_context(files: TlsFiles, curve_name: str | None = None) -> ssl.SSLContext:
-    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
-    context.load_cert_chain(files.certificate_path, files.key_path)
-    # Many embedded TLS stacks have no TLS 1.3.
-    context.minimum_version = ssl.TLSVersion.TLSv1_2
-    context.options |= ssl.OP_NO_RENEGOTIATION
-    context.num_tickets = 1
-    if curve_name is not None:
-        context.set_ecdh_curve(curve_name)
-    return context

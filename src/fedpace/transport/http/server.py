@@ -13,6 +13,7 @@ from fedpace.transport.connection_queue import MAX_WAIT_SECONDS, ConnectionQueue
 from fedpace.transport.http.connection import HttpConnection, format_final_response
 from fedpace.transport.http.device_tls import DeviceContexts
 from fedpace.transport.http.messages import Handler, build_refusal_response
+from fedpace.transport.http.ticket_keys import TicketKey
 from fedpace.transport.stream_server import StreamServer, create_listener
 from fedpace.transport.tls import TlsFiles
 
@@ -31,15 +32,16 @@ async def serve_http(
     *,
     tls: TlsFiles | None,
     max_discard_bytes: int,
+    ticket_key: TicketKey | None = None,
     process_count: int = 1,
     on_refusal: Callable[[], None] = lambda: None,
 ) -> None:
     """Serve until cancelled, then give the responses that are being sent a moment to finish.
 
-    `process_count` processes share `listener`, and its limit of connections. `on_refusal` runs for
-    each connection that is refused for overload.
+    `process_count` processes share `listener`, its limit of connections, and `ticket_key`.
+    `on_refusal` runs for each connection that is refused for overload.
     """
-    select_context = None if tls is None else DeviceContexts(tls).select_context
+    select_context = None if tls is None else DeviceContexts(tls, ticket_key).select_context
     server = StreamServer(
         select_context,
         lambda stream: HttpConnection(stream, handler, max_discard_bytes).serve_requests(),
