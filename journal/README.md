@@ -98,3 +98,4 @@ Each file records one design decision: the problem, every option with its number
 - [Which values a compact download may round](rounding-trial.md)
 - [Ways in which the served model got worse](open-wrong-answers-gate.md)
 - [Worker processes](worker-processes.md)
+- [The workers' CPU time per cycle](worker-cpu.md)
