@@ -202,3 +202,12 @@ def test_probe_update_that_a_raised_staleness_bound_rescues_has_no_weight():
     fleet.publish_version()
     [row] = state.updates.copy_rows(np.array([number]))
     assert (row["outcome"], row["weight"]) == (Outcome.APPLIED, 0)
+
+
+def test_device_that_checks_in_but_never_uploads_does_not_hold_a_trial():
+    fleet = ProbedFleet()
+    for _ in range(40):
+        for name in ("display-0", "display-1", "display-2"):
+            fleet.start_job(name)
+        fleet.train_version()
+    assert fleet.state.inference_version > 0

@@ -220,3 +220,14 @@ def test_regression_on_a_few_devices_without_a_cohort_is_withheld():
 
     for seed in range(5):
         assert GateDriver(FLEET, get_loss, seed=seed).run_trial().reason != "accepted"
+
+
+def test_scattered_lost_requests_do_not_hold_a_trial_of_prompt_devices():
+    driver = GateDriver(create_validators(3000, latency_seconds=0), lambda _, version: 0.5**version)
+    driver.announce_validators()
+    driver.publish_version()
+    for index in range(9):  # Between reports, so they form no unbroken series.
+        driver.apply_record(records.ValidationRequestRecord(driver.now_seconds, f"lost-{index}"))
+        driver.run_fleet(0.5, check_in_seconds=0.5)
+    driver.run_fleet(300, check_in_seconds=0.5, version_seconds=10)
+    assert driver.gate.decisions[0].reason == "accepted"

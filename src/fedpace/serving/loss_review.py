@@ -14,6 +14,7 @@ from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.rollout.channels import is_staged
 from fedpace.serving import requests
 from fedpace.serving.departures import has_group_departed
+from fedpace.serving.estimates import compute_quantile
 from fedpace.serving.history import append_decision
 from fedpace.serving.loss_level import compute_level_error, is_rise_excluded
 from fedpace.serving.state import Candidate, QueuedCandidate, ServingGate
@@ -55,10 +56,18 @@ def review_losses(state: LedgerState, *, has_lagging_statistics: bool) -> None:
         and not has_group_departed(state, gate.queue[0].candidate.version)
     ):
         _serve_candidate(metadata, gate.queue.pop(0).candidate)
-    is_due = now_seconds - gate.queued_seconds >= _INTERVAL_SHARE * _get_age_seconds(metadata)
-    if gate.candidate is not None and is_due and len(gate.queue) < _MAX_QUEUE_LENGTH:
+    if gate.candidate is not None and len(gate.queue) < _MAX_QUEUE_LENGTH and _is_due(metadata):
         gate.queue.append(QueuedCandidate(gate.candidate))
         gate.queued_seconds = now_seconds
+
+
+def _is_due(metadata: Metadata) -> bool:
+    """Spread the queue over the time until a candidate's first losses arrive."""
+    gate = metadata.serving
+    delay_seconds = compute_quantile([delay for delay, _ in gate.recent_losses] or [0.0], 0.1)
+    return metadata.time_seconds - gate.queued_seconds >= max(
+        _INTERVAL_SHARE * _get_age_seconds(metadata), delay_seconds / _MAX_QUEUE_LENGTH
+    )
 
 
 def _can_use_losses(metadata: Metadata) -> bool:

@@ -16,6 +16,7 @@ from fedpace.serving.loss_level import has_training_diverged
 from fedpace.serving.state import Comparison, Invitation, get_invitation_key, get_probe_key
 
 MAX_INVITATION_COUNT = 2048  # Per trial.
+_FIRST_UPDATE_COUNT = 32  # Before the first trial of probes; in a small fleet, one per 4 devices.
 _MAX_GAP_RATIO = 8  # Of `report_timeout_seconds`. A longer gap is an outage, not the usual one.
 
 
@@ -88,7 +89,10 @@ def can_start_trial(metadata: Metadata, evidence: Evidence, now_seconds: float) 
     if evidence == Evidence.PROBES:
         # Only a trial gives the step the served weights, from which training then restarts.
         is_due = gate.probe_credit >= 0 or needs_restore(metadata)
-        return is_due and is_fleet_known(metadata, now_seconds)
+        # With slow devices, the first trial takes an hour, so its candidate should be worth that.
+        least_count = min(_FIRST_UPDATE_COUNT, len(panel.get_rows(metadata.census)) // 4)
+        is_trained = gate.trial_count > 0 or gate.update_count >= least_count
+        return is_due and is_trained and is_fleet_known(metadata, now_seconds)
     if gate.last_trial_seconds is None:
         return True
     latest_seconds = gate.last_trial_seconds + metadata.settings.validation.maximum_interval_seconds

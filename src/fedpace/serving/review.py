@@ -53,7 +53,9 @@ _SELECTION_BIAS = 0.5  # In standard errors: by how much an accepted estimate is
 _LONG_GAP_SHARE = 1 / 8  # Of the least number of reports.
 _QUORUM_COUNT = 3  # Or every validator, if there are fewer.
 _ASKED_SHARE = 0.9  # Of a small fleet's validators.
-_MAX_REPLACED_COUNT = 160  # Of validation requests: beyond it, unanswered ones are awaited.
+# Of validation requests: beyond the first count, unanswered ones are awaited, unless the second
+# count of latest ones shows no slow device.
+_MAX_REPLACED_COUNT, _PROMPT_COUNT = 160, 48
 ABSENCE_RATIO = 4  # Of `report_timeout_seconds`: for how long a silent group counts as present.
 _REQUEST_MARGIN, MAX_GROWTH_RATIO = 1.25, 2.0
 
@@ -221,10 +223,11 @@ class Reviewer(abc.ABC):
         latencies = [item.observation.latency_seconds for item in items if item.observation]
         if self._is_validation and not latencies:  # A crash can lose all requests.
             latencies = [seconds for seconds, _ in self._gate.latencies]
+        max_count = _MAX_REPLACED_COUNT if self._is_validation else 2 * self._required_count
+        is_prompt = all(item.has_report for item in list(items)[-_PROMPT_COUNT:])
         return self._sample.is_settled or (
             self._now_seconds - self._last_request_seconds > max(latencies, default=math.inf)
-            and len(items)
-            < (_MAX_REPLACED_COUNT if self._is_validation else 2 * self._required_count)
+            and (len(items) < max_count or (self._is_validation and is_prompt))
         )
 
     def _request_more(self, ratio: float) -> bool:

@@ -6,6 +6,7 @@ with its device's gap between jobs, and only once nearly all earlier requests ar
 
 import enum
 import math
+from collections import Counter
 from itertools import groupby
 from typing import NamedTuple
 
@@ -33,6 +34,7 @@ _AGREEING_UNHEARD_SHARE = 0.5  # The same for `Coverage.FAST`.
 _USUAL_LATENCY_SHARE, _MIN_LATENCY_COUNT, _LOST_MARGIN = 0.95, 48, -0.6
 # So many unanswered requests in a row, of at most this share of the validators, are left out.
 _MIN_BURST_COUNT, _MAX_BURST_SHARE = 8, 0.02
+_MIN_ABANDONED_COUNT = 3  # A slow device starts no further job before it has answered.
 _SLOW_CLASS_INDEX, _SLOW_GAIN_SHARE = 1, 2 / 3
 _MAX_UNKNOWN_SHARE = 0.07  # Beyond the lost jobs.
 _MIN_CLASS_VERSION_COUNT, _CLASS_NORMAL_VALUE, _LENIENT_UPDATE_COUNT = 3, 1.0, 24
@@ -67,6 +69,8 @@ def select_sample(
     is_validation = trial.evidence == Evidence.VALIDATION
     if is_validation:
         invitations = _remove_lost_burst(invitations, fleet)
+    idle_counts = _count_abandoned_jobs(invitations)
+    invitations = [item for item in invitations if item.device_id not in idle_counts]
     weights = _compute_weights(trial, invitations)
     unheard_share = {
         Coverage.ALL: _UNHEARD_SHARE,
@@ -104,7 +108,8 @@ def select_sample(
         return Sample(responses, None, is_settled)
     arms = split_arms(responses) if trial.evidence == Evidence.PROBES else [responses]
     counts = [sum(item.invitation.has_gap(long_seconds) for item in arm) for arm in arms]
-    long_count = len(arms) * min(counts)
+    # The census takes a device that never uploads for one with a long gap.
+    long_count = len(arms) * min(counts) + sum(idle_counts.values())
     return Sample(_stratify_responses(responses, fleet), long_count, is_settled)
 
 
@@ -167,6 +172,17 @@ def _remove_lost_burst(invitations: list[Invitation], fleet: FleetView) -> list[
         if is_burst and not run[0].has_report and len(runs[index + 1]) >= _MIN_BURST_COUNT:
             return [item for other in runs if other is not run for item in other]
     return invitations
+
+
+def _count_abandoned_jobs(invitations: list[Invitation]) -> dict[str, int]:
+    """Return the requests of each device that keeps starting probes, and has answered none."""
+    counts = Counter(item.device_id for item in invitations)
+    reporters = {item.device_id for item in invitations if item.has_report}
+    return {
+        device_id: count
+        for device_id, count in counts.items()
+        if count >= _MIN_ABANDONED_COUNT and device_id not in reporters
+    }
 
 
 def _compute_weights(trial: Comparison, invitations: list[Invitation]) -> list[float]:
