@@ -58,7 +58,6 @@ def format_subject(role: Role, name: str) -> str:
     return f"{role}:{name}"
 
 
-@functools.lru_cache(maxsize=64)
 def derive_role_key(root_secret: bytes, role: Role, key_id: int) -> bytes:
     return hmac.digest(root_secret, f"{role}.{key_id}".encode(), "sha256")
 
@@ -85,5 +84,12 @@ def verify_token(root_secret: bytes, token: str) -> Claims | None:
 
 
 def _sign_text(root_secret: bytes, role: Role, key_id: int, text: str) -> str:
-    role_key = derive_role_key(root_secret, role, key_id)
-    return hmac.digest(role_key, text.encode(), "sha256")[:_SIGNATURE_BYTES].hex()
+    signer = _create_signer(root_secret, role, key_id).copy()
+    signer.update(text.encode())
+    return signer.digest()[:_SIGNATURE_BYTES].hex()
+
+
+@functools.lru_cache(maxsize=64)
+def _create_signer(root_secret: bytes, role: Role, key_id: int) -> hmac.HMAC:
+    """A copy avoids OpenSSL's lookup of the algorithm, which costs more than the hashing."""
+    return hmac.new(derive_role_key(root_secret, role, key_id), digestmod="sha256")

@@ -5,13 +5,14 @@ Here unread bytes stay in the kernel, where TCP flow control holds the sender ba
 """
 
 import asyncio
+import errno
 import functools
 import math
 import os
 import select
 import socket
 import ssl
-from collections.abc import Callable, Iterable, Iterator, Sequence
+from collections.abc import Awaitable, Callable, Iterable, Iterator, Sequence
 from concurrent.futures import Future, ThreadPoolExecutor
 from contextlib import suppress
 from typing import Any, TypeVar, cast
@@ -44,32 +45,35 @@ class SocketStream:
         stream_socket.setblocking(False)
         self._socket, self._descriptor = stream_socket, stream_socket.fileno()
         self._loop = asyncio.get_running_loop()
-        self.is_sending = self._is_tls = self._is_watching_reads = False
-        self._waiter: asyncio.Future[bool] | None = None  # Its result is False after a timeout.
-        self._is_waiting_to_read = False
+        # The `_ssl._SSLSocket` that an `ssl.SSLSocket` would wrap. That wrapper took 3% of a
+        # worker's time; see journal/worker-cpu.md.
+        self._tls: Any = None
+        self.is_sending = self._is_watching_reads = self._is_closed = False
+        self._waiter: asyncio.Future[None] | None = None
+        self._is_waiting_to_read = self._needs_handshake_input = False
         self._deadline = self._timer_deadline = math.inf
         self._timer: asyncio.TimerHandle | None = None
         self._thread_call: Future[Any] | None = None
 
     async def start_tls(self, context: ssl.SSLContext, server_hostname: str | None = None) -> None:
         """Take the first step of a handshake, as the server unless `server_hostname` is given."""
-        self._socket = context.wrap_socket(
-            self._socket,
-            server_side=server_hostname is None,
-            server_hostname=server_hostname,
-            do_handshake_on_connect=False,
-        )
-        self._is_tls = True
+        name = server_hostname and server_hostname.encode("idna").decode()
+        self._tls = cast(Any, context)._wrap_socket(self._socket, name is None, name)
         # A server's first step has the key exchange and the signature. Later ones are cheap.
-        with suppress(ssl.SSLWantReadError, ssl.SSLWantWriteError):
-            await self._call_in_thread(self._socket.do_handshake)
+        try:
+            await self._call_in_thread(self._tls.do_handshake)
+        except (ssl.SSLWantReadError, ssl.SSLWantWriteError) as error:
+            self._needs_handshake_input = isinstance(error, ssl.SSLWantReadError)
 
     async def finish_handshake(self, deadline: float) -> None:
-        await self._call_socket(deadline, cast(ssl.SSLSocket, self._socket).do_handshake)
+        do_handshake = self._tls.do_handshake
+        if self._needs_handshake_input:
+            await self._wait_to_read(deadline)
+        await self._call_socket(deadline, do_handshake)
 
     def get_peer_subject(self) -> dict[str, str]:
         """Return the subject's attributes in the verified certificate, after the handshake."""
-        certificate: Any = cast(ssl.SSLSocket, self._socket).getpeercert()
+        certificate = self._tls.getpeercert()
         return dict(attribute for group in certificate["subject"] for attribute in group)
 
     def is_closed_by_peer(self) -> bool:
@@ -106,22 +110,22 @@ class SocketStream:
         """Return input that has arrived, without consuming it. TLS must not have started."""
         return self._socket.recv(_RECORD_BYTES, socket.MSG_PEEK)
 
-    async def wait_for_input(self, deadline: float) -> None:
+    def wait_for_input(self, deadline: float) -> Awaitable[None]:
         """Return when a read is likely to succeed. It always lets other tasks run first."""
-        if isinstance(self._socket, ssl.SSLSocket) and self._socket.pending():
-            await asyncio.sleep(0)
-        else:
-            await self._wait_to_read(deadline)
+        if self._tls is not None and self._tls.pending():
+            return asyncio.sleep(0)
+        return self._wait_to_read(deadline)
 
     async def receive_bytes(self, max_bytes: int, deadline: float) -> bytes:
         """Return at least one byte."""
-        if not (data := await self._call_socket(deadline, self._socket.recv, max_bytes)):
+        receive = self._socket.recv if self._tls is None else self._tls.read
+        if not (data := await self._call_socket(deadline, receive, max_bytes)):
             raise ConnectionResetError("the connection was closed")
         return data
 
     async def receive_into(self, buffer: memoryview, deadline: float) -> int:
         """Store at least one byte in the non-empty `buffer`, and return the count."""
-        receive = self._receive_records if self._is_tls else self._socket.recv_into
+        receive = self._socket.recv_into if self._tls is None else self._receive_records
         if not (count := await self._call_socket(deadline, receive, buffer)):
             raise ConnectionResetError("the connection was closed")
         return count
@@ -138,7 +142,7 @@ class SocketStream:
     def is_idle(self) -> bool:
         """Return whether the connection is open and has no input. It may consume a byte."""
         try:
-            self._socket.recv(1)
+            (self._socket.recv if self._tls is None else self._tls.read)(1)
         except OSError as error:
             return isinstance(error, BlockingIOError | ssl.SSLWantReadError)
         return False
@@ -148,7 +152,7 @@ class SocketStream:
         self.is_sending = True
         if sum(map(len, parts)) <= _SMALL_MESSAGE_BYTES:
             await self._send_part(memoryview(b"".join(parts)), deadline)
-        elif self._is_tls:
+        elif self._tls is not None:
             # Otherwise each 16 KB TLS record would be a packet, and a wake-up of the receiver.
             self._set_cork(True)
             for part in parts:
@@ -165,9 +169,12 @@ class SocketStream:
 
     def finish_sending(self) -> None:
         """Send a FIN. Later reads return raw bytes, without TLS."""
+        self._tls = None
         self._socket.shutdown(socket.SHUT_WR)
 
     def close(self) -> None:
+        # OpenSSL has its own copy of the descriptor's number, which another file may get.
+        self._tls, self._is_closed = None, True
         self._stop_watching_reads()
         if self._timer is not None:
             self._timer.cancel()
@@ -179,25 +186,27 @@ class SocketStream:
 
     def _receive_records(self, buffer: memoryview) -> int:
         """As `recv_into`, which under TLS returns one record of 16 KB at a time."""
-        read = cast(ssl.SSLSocket, self._socket).read
-        length = cast(int, read(len(buffer), buffer))
-        # After an error the connection is still readable, and the next call reports the end.
-        with suppress(OSError):
-            while length < len(buffer) and (count := read(_RECORD_BYTES, buffer[length:])):
-                length += cast(int, count)
+        read, size = self._tls.read, len(buffer)
+        length: int = read(size, buffer)
+        try:
+            while length < size and (count := read(_RECORD_BYTES, buffer[length:])):
+                length += count
+        except OSError:
+            pass  # The connection is still readable, and the next call reports the end.
         return length
 
     async def _send_part(self, part: memoryview, deadline: float) -> None:
-        send = self._socket.send
         while part:
-            if self._is_tls and len(part) > _SMALL_MESSAGE_BYTES:
+            if self._tls is None:
+                count = await self._call_socket(deadline, self._socket.send, part, is_write=True)
+            elif self.uses_threads and len(part) > _SMALL_MESSAGE_BYTES:
                 try:
-                    count = await self._call_in_thread(send, part)
+                    count = await self._call_in_thread(self._tls.write, part)
                 except ssl.SSLWantWriteError:  # OpenSSL remembers how far it got.
                     await self._wait_to_write(deadline)
                     continue
             else:
-                count = await self._call_socket(deadline, send, part, is_write=True)
+                count = await self._call_socket(deadline, self._tls.write, part, is_write=True)
             part = part[count:]
 
     def _set_cork(self, is_corked: bool) -> None:
@@ -211,7 +220,7 @@ class SocketStream:
         *arguments: object,
         is_write: bool = False,
     ) -> _Result:
-        while True:
+        while not self._is_closed:
             try:
                 return function(*arguments)
             except BlockingIOError:
@@ -219,6 +228,7 @@ class SocketStream:
             except (ssl.SSLWantReadError, ssl.SSLWantWriteError) as error:
                 needs_write = isinstance(error, ssl.SSLWantWriteError)
             await (self._wait_to_write(deadline) if needs_write else self._wait_to_read(deadline))
+        raise OSError(errno.EBADF, "the stream is closed")
 
     async def _call_in_thread(
         self, function: Callable[..., _Result], *arguments: object
@@ -233,35 +243,32 @@ class SocketStream:
                 self._thread_call = None
         return result
 
-    async def _wait_to_read(self, deadline: float) -> None:
+    def _wait_to_read(self, deadline: float) -> asyncio.Future[None]:
         # The watcher stays between reads, until it fires with no reader waiting.
         if not self._is_watching_reads:
             self._is_watching_reads = True
             self._loop.add_reader(self._descriptor, self._handle_readable)
         self._is_waiting_to_read = True
-        try:
-            await self._wait_for_wake_up(deadline)
-        finally:
-            self._is_waiting_to_read = False
+        return self._create_waiter(deadline)
 
     async def _wait_to_write(self, deadline: float) -> None:
-        self._loop.add_writer(self._descriptor, self._wake_up, True)
+        self._is_waiting_to_read = False
+        self._loop.add_writer(self._descriptor, self._wake_up)
         try:
-            await self._wait_for_wake_up(deadline)
+            await self._create_waiter(deadline)
         finally:
             self._loop.remove_writer(self._descriptor)
 
-    async def _wait_for_wake_up(self, deadline: float) -> None:
+    def _create_waiter(self, deadline: float) -> asyncio.Future[None]:
         self._deadline, self._waiter = deadline, self._loop.create_future()
         # A timer that is set for an earlier deadline renews itself.
         if deadline < self._timer_deadline:
             self._set_timer()
-        if not await self._waiter:
-            raise TimeoutError("the connection made no progress before its deadline")
+        return self._waiter
 
     def _handle_readable(self) -> None:
         if self._is_waiting_to_read:
-            self._wake_up(True)
+            self._wake_up()
         else:
             self._stop_watching_reads()
 
@@ -280,13 +287,19 @@ class SocketStream:
         is_due = self._deadline <= self._timer_deadline
         self._timer, self._timer_deadline = None, math.inf
         if is_due:
-            self._wake_up(False)
+            self._wake_up(TimeoutError("the connection made no progress before its deadline"))
         elif self._deadline < math.inf:
             self._set_timer()
 
-    def _wake_up(self, is_ready: bool) -> None:
-        if self._waiter is not None and not self._waiter.done():
-            self._waiter.set_result(is_ready)
+    def _wake_up(self, error: OSError | None = None) -> None:
+        # Keeping a failed waiter would form a cycle with the frames in its traceback.
+        waiter, self._waiter, self._is_waiting_to_read = self._waiter, None, False
+        if waiter is None or waiter.done():
+            return
+        if error is None:
+            waiter.set_result(None)
+        else:
+            waiter.set_exception(error)
 
 
 def select_closed_streams(streams: Iterable[SocketStream]) -> list[SocketStream]:

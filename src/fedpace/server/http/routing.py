@@ -32,6 +32,10 @@ class Route(NamedTuple):
     is_immutable: bool = False
 
 
+# A route, and the groups of its pattern in a request's path.
+Endpoint = tuple[Route, tuple[str, ...]]
+
+
 def get_model_prefix(model_name: str) -> str:
     return re.escape(f"/v1/models/{model_name}")
 
@@ -60,22 +64,24 @@ class Router:
         while self._active_count:
             await asyncio.sleep(0.01)
 
-    def has_endpoint(self, request: Request) -> bool:
+    def find_endpoint(self, request: Request) -> Endpoint | None:
+        """Return the route of the request's path, if it has a handler for the method."""
         method = "GET" if request.method == "HEAD" else request.method
         for pattern, route in self._routes:
-            if method in route.handlers and pattern.fullmatch(request.path):
-                return True
-        return False
+            if method in route.handlers and (match := pattern.fullmatch(request.path)):
+                return route, match.groups()
+        return None
 
     async def call_endpoint(self, request: Request) -> Response:
         """As `handle_request`, for a request that a worker has queued, and counts and refuses."""
         return await self._call_handler(request, *self._find_route(request))
 
-    async def handle_request(self, request: Request) -> Response:
+    async def handle_request(self, request: Request, endpoint: Endpoint | None = None) -> Response:
+        """`endpoint` is the result of `find_endpoint`, if the caller has just called that."""
         route_name = "unknown"
         self._active_count += 1
         try:
-            route, arguments = self._find_route(request)
+            route, arguments = endpoint or self._find_route(request)
             route_name = route.name
             if (admission := self._queues[route_name].acquire_admission()) is not None:
                 await hold_request(admission)
@@ -99,7 +105,7 @@ class Router:
             return self._refuse_method(request, route)
         return handler(request, *arguments)
 
-    def _find_route(self, request: Request) -> tuple[Route, tuple[str, ...]]:
+    def _find_route(self, request: Request) -> Endpoint:
         if not self._routes:
             raise RefusedError(Reason.UNAVAILABLE, self._closed_message)
         for pattern, route in self._routes:

@@ -8,6 +8,7 @@ import asyncio
 import mmap
 import os
 import socket
+from collections.abc import Awaitable
 from dataclasses import dataclass
 from multiprocessing.connection import Connection
 from typing import Any
@@ -165,12 +166,22 @@ class _Worker:
             on_refusal=self._activity.record_refused_connection,
         )
 
-    async def _handle_request(self, request: Request) -> Response:
-        if not self._is_open:
-            await self._reader.read_view()
-        if self._router.has_endpoint(request):
-            return await self._router.handle_request(request)
-        return await self._forwarder.forward_request(request)
+    def _handle_request(self, request: Request) -> Awaitable[Response]:
+        return (
+            self._dispatch_request(request)
+            if self._is_open
+            else self._handle_early_request(request)
+        )
+
+    async def _handle_early_request(self, request: Request) -> Response:
+        """Answer `request` after reading the view, which has the routes once the node serves."""
+        await self._reader.read_view()
+        return await self._dispatch_request(request)
+
+    def _dispatch_request(self, request: Request) -> Awaitable[Response]:
+        if (endpoint := self._router.find_endpoint(request)) is not None:
+            return self._router.handle_request(request, endpoint)
+        return self._forwarder.forward_request(request)
 
     def _apply_view(self, view: View) -> None:
         self._downloads.clear()

@@ -8,6 +8,7 @@ import email.utils
 import functools
 import http
 import time
+from collections.abc import Awaitable
 from contextlib import suppress
 from urllib.parse import unquote
 
@@ -216,15 +217,14 @@ class HttpConnection:
         del decoded[:count]
         return count
 
-    async def _send_response(self, response: Response, method: str, is_kept_alive: bool) -> None:
+    def _send_response(
+        self, response: Response, method: str, is_kept_alive: bool
+    ) -> Awaitable[None]:
         status, headers, body, _ = response
         head = _format_head(status, tuple(headers), len(body), is_kept_alive, int(time.time()))
         parts = [head, b"" if method == "HEAD" else body]
         timeout_seconds = _RESPONSE_TIMEOUT_SECONDS + len(body) / _MINIMUM_BYTES_PER_SECOND
-        # The responses of one iteration then leave together, which wakes a local proxy less often.
-        self._stream.is_sending = True
-        await asyncio.sleep(0)
-        await self._stream.send_parts(parts, self._get_time() + timeout_seconds)
+        return self._stream.send_parts(parts, self._get_time() + timeout_seconds)
 
     async def _discard_input(self) -> None:
         """Closing a connection with unread bytes resets it, which can destroy the response."""

@@ -7,6 +7,7 @@ HelloRetryRequest for P-256, the certificate's own curve, which costs them one r
 journal/bugs/handshake-overload.md.
 """
 
+import re
 import ssl
 import time
 from functools import partial
@@ -20,6 +21,8 @@ _COSTLY_INTERVAL_SECONDS = 0.25
 # Identifiers from RFC 8446, sections 4.2 and 4.2.7.
 _SUPPORTED_GROUPS_EXTENSION, _KEY_SHARE_EXTENSION = b"\x00\x0a", b"\x00\x33"
 _P256_GROUP, _COSTLY_GROUPS = b"\x00\x17", (b"\x00\x18", b"\x00\x19")
+# One of those groups, the length of its point, and the prefix of an uncompressed point.
+_COSTLY_SHARE_PATTERN = re.compile(rb"\x00(?:\x18\x00\x61|\x19\x00\x85)\x04")
 # The headers of the record and of the message, the version and the random value.
 _HELLO_PREFIX_BYTES = 5 + 4 + 2 + 32
 # It bounds the time for parsing. Only a post-quantum key share makes a ClientHello this long.
@@ -65,6 +68,8 @@ def has_avoidable_costly_share(client_hello: bytes) -> bool:
 
     Any input is allowed. OpenSSL validates the message afterwards.
     """
+    if not _COSTLY_SHARE_PATTERN.search(client_hello):  # Cheaper than the parsing.
+        return False
     remainder = client_hello[_HELLO_PREFIX_BYTES:]
     for length_bytes in (1, 2, 1):  # The session ID, cipher suites and compression methods.
         _, remainder = _split_vector(remainder, length_bytes)
