@@ -163,6 +163,10 @@ Every run is listed, with seed 1, on six cores of a machine whose other cores we
 | `ce1defdf` | `administration.nodes` | 2% | 24 | 46,965 | Passed |
 | `ce1defdf` | `full_disk_cold_start.killed` | 2% | 8 | 41,892 | Passed |
 | `ce1defdf` | `unusable_voters.full_disk_with_vote` | 1% | 4 | 19,466 | Passed |
+| `ce1defdf` | `administration.voters`, alone | 0% | 2 | 16,244 | **Failed** 44 by an error of the check. The same history passes the corrected one |
+| `d8af608c` | `channels`, alone | 2% | 8 | 18,140 | Passed |
+| `d8af608c` | `voters.flapping_node_with_spare`, alone | 3% | 1 | 7,689 | Passed |
+| `d8af608c` | `full_disk_cold_start.with_vote`, beside `test_scenarios.py`, which passed | 0% | 12 | 62,853 | Passed |
 
 In the runs of `35832b17`, each process also compiled the package at its start. Check 45 was also applied to the four repeated runs of the previous section, and passed.
 
@@ -171,6 +175,10 @@ The author of the voters' fixes (a model) ran the restored scenarios on four cor
 | Source | Scenario | Steal time | Faults | Acknowledged | Result |
 |---|---|---|---|---|---|
 | `6660403e` | `unusable_voters.full_disk` | 2% | 22 | 57,733 | Passed |
+| The same, with a change for slow nodes | `unusable_voters.damaged_snapshot` | 1% | 9 | 33,862 | Passed |
+| The same, with two of the cores shared | `unusable_voters.catch_up` | 1% | 4 | 62,039 | **Failed** 12: 2.1% of the check-ins, most in 3 s before the first fault. Both sequences published again within 7 s |
+
+`slow_nodes` has since [passed](slow-nodes.md), after a fix.
 
 ### Lost validation requests
 
@@ -179,4 +187,4 @@ The cause is in the product. A replay of the export shows two trials that crashe
 - One request of 72 was unanswered, and the trial waited for slow devices for over 40 s, until a rollback cancelled it. The sample allows a share of 0.08 − 0.65/√n, which is under one request. Release 0.3.0's second sample ended this case.
 - The next had 147 reports for 171 requests, and 20 of the others were known to be lost. It stayed open for the last 108 s.
 
-Requests older than 95% of the latencies should count as lost. But the gate records a latency only once its request is `report_timeout_seconds` old, so it has none in the first 900 s.
+Requests older than 95% of the latencies should count as lost. But the gate records a latency only once its request is `report_timeout_seconds` old, so it has none in the first 900 s. Commit `88bff78e` changed the handling of lost requests after this run.

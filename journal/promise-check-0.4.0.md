@@ -31,7 +31,7 @@ Each check has falsified histories in `tests/faults/test_checks.py`. The scenari
 | A voter that had been paused for a minute was removed, so a crash of the leader after its return stopped the service | Fixed for 300 s of silence without a spare node |
 | Lost validation requests hold a trial | See [the runs](fault-runs-0.4.0.md#lost-validation-requests) |
 
-Two first versions of the checks were wrong. A rejected candidate's sums can have fewer reports than its decision, so 44's lower bound applies only to acceptances. And several trials can have the same weights, so reports are numbered by digest.
+Check 44 was wrong three times at first. A rejected candidate's sums can have fewer reports than its decision, so 44's lower bound applies only to acceptances. And several trials can have the same weights, so reports are numbered by digest, and a second acceptance may restart the sums.
 
 ## Still without a check of a recorded history
 
