@@ -57,6 +57,26 @@ def test_newest_starts_and_oldest_is_refused_visibly(node):
     assert (len(node.queue), len(node.refusals), logs[0]["count"]) == (0, 1, 1)
 
 
+@pytest.mark.parametrize("is_shutdown", [False, True])
+def test_waiting_tls_connection_ends_with_a_fin_instead_of_a_reset(node, is_shutdown):
+    node.queue = connection_queue.ConnectionQueue(lambda: b"", lambda: None)
+    with (
+        socket.create_server(("127.0.0.1", 0)) as listener,
+        socket.create_connection(listener.getsockname(), timeout=10) as client,
+    ):
+        accepted = listener.accept()[0]
+        client.sendall(create_client_hello(["http/1.1"]))
+        assert accepted.recv(1, socket.MSG_PEEK)
+        node.queue.add_socket(accepted)
+        node.queue.take_sockets(0)
+        node.seconds += connection_queue.MAX_WAIT_SECONDS + 0.1
+        if is_shutdown:
+            node.queue.close()
+        else:
+            node.queue.take_sockets(0)
+        assert client.recv(1) == b""
+
+
 @pytest.mark.parametrize(
     ("first_bytes", "is_urgent"),
     [

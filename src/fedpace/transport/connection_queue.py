@@ -68,7 +68,7 @@ class ConnectionQueue:
 
     def close(self) -> None:
         while self._sockets:
-            self._sockets.pop()[1].close()
+            _close_socket(self._sockets.pop()[1])
 
     def _check_urgency(self, stream_socket: socket.socket) -> bool:
         with suppress(OSError):
@@ -80,9 +80,17 @@ class ConnectionQueue:
     def _refuse_socket(self, stream_socket: socket.socket) -> None:
         self._unlogged_count += 1
         self._on_refusal()
-        with stream_socket, suppress(OSError):
-            if refusal := self._build_refusal():
-                # Unread input would turn the close into a reset, which can destroy the refusal.
-                with suppress(BlockingIOError):
-                    stream_socket.recv(_READ_BYTES, socket.MSG_DONTWAIT)
-                stream_socket.send(refusal, socket.MSG_DONTWAIT)
+        _close_socket(stream_socket, self._build_refusal())
+
+
+def _close_socket(stream_socket: socket.socket, last_bytes: bytes = b"") -> None:
+    """Read the input first, or the close would send a reset instead of a FIN.
+
+    A reset can destroy `last_bytes`, and is never retransmitted: after its loss the client would
+    wait for its own timeout.
+    """
+    with stream_socket, suppress(OSError):
+        with suppress(BlockingIOError):
+            stream_socket.recv(_READ_BYTES, socket.MSG_DONTWAIT)
+        if last_bytes:
+            stream_socket.send(last_bytes, socket.MSG_DONTWAIT)
