@@ -39,6 +39,8 @@ That run then failed its limit of 16 s between versions after the publisher's cr
 
 **The ratio's target is missed.** The last runs without steal time had 67 to 73 ms against 24, a ratio of three, with over four of the five cores busy. The final source had 39 to 44 ms with 12 nodes and no steal time, but 2.1 to 3.4 s with 48 at 9%: that load leaves no spare CPU time. At 17 to 26%, even 12 nodes had a median above 1 s. The longer polls and the rarer garbage collection therefore have no measured gain.
 
+Later, on four cores that a test suite also saturated, 96 nodes were ready after 85 s and passed the same run, with 14.5 s between versions at most. They carried a tenth of the load. The medians there were 0.6 s with 12 nodes and 2.6 s with 48, which says nothing about the ratio.
+
 ## Wrong guesses
 
 - **Barriers alone explain the latency.** Removing them freed half a core at idle and nothing under load.

@@ -31,7 +31,7 @@ Three later pairs ran the sources with and without these changes side by side, a
 
 ## Not solved
 
-- **The target is missed.** On three cores that a test suite also used, at 1 to 4% steal time, the final source had medians of 279, 250 and 286 ms. The source before these changes had 393 between them. A delegated commit took 250 ms there, of which the leader's own append took 102.
+- **The target is met narrowly, and only on idle cores.** On four, three runs of `4b92fa0f` had medians of 242, 241 and 223 ms, without any change to this path. On three cores that a test suite also used, at 1 to 4% steal time, the final source had medians of 279, 250 and 286 ms. The source before these changes had 393 between them. A delegated commit took 250 ms there, of which the leader's own append took 102.
 - BBR paces a payload over about half a round trip. etcd's connections are paced too.
 - Without declared domains, only the leader's own node can be a delegate, so with over three nodes most uploads still take three round trips.
 - While two voters share a site after a loss, each receipt also waits for the third.

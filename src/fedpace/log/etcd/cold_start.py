@@ -202,7 +202,8 @@ class ColdStartCoordinator:
     ) -> None:
         """Make every later cold start need `new_name`, before it votes (STORE_BEFORE_ADDITION).
 
-        The files may be behind `state`, and an old disk may hold any roster up to that one.
+        The files may be behind `state`, and an old disk may hold any roster up to that one
+        (ROSTER_FROM_LOG).
         """
         roster = state.build_cold_start_roster(pair_names, new_name)
         if roster is None or roster.epoch < self._rosters.newest.epoch:
