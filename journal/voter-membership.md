@@ -267,6 +267,13 @@ placed on the voters, and a restart should move neither.
 the roster had dropped it, and three nodes were invited within 10 s and removed each other's learners. A member
 that was removed by another node now waits 15 s, and nobody is invited while the last invited node is joining.
 
+**A site that has just returned.** On six machines in three sites, a partition of 20 s ended a second after the site's
+voter was removed. That node was not eligible for another 2 s, and the invitation of its neighbor timed out on a
+connection from before the healing. The next candidate was in a site that had a voter, and losing that site later stopped
+the service. A vacant vote now waits for a domain without a voter while one of its nodes answers and is eligible within
+10 s, for up to four invitations. A longer wait would be worse than the second voter, since two voters survive no loss.
+The move back still needs 30 s of answers, which bounds the changes under a flapping link.
+
 **Flapping.** A node must answer without a gap for 0.5 s, times four for each of its removals in the last day.
 A removal after a refused connection does not count. A link that fails every five minutes gets its vote back four
 times a day where no spare exists, and twice where its domain has no other node. A vacant vote waits at most ten

@@ -15,9 +15,12 @@ from fedpace.server.redundancy.voter_planner import Observation
 ABSENT = Observation(absent_seconds=100, not_voting_seconds=100)
 
 
-def create_manager(voter_names, reachable_names, *, is_stopped=False):
+def create_manager(voter_names, reachable_names, *, is_stopped=False, domains="abcde"):
     """The nodes are a to e, of which c is absent. The manager is that of a."""
-    members = {name: Member(name, name, 1, 2) for name in "abcde"}
+    members = {
+        name: Member(name, name, 1, 2, failure_domain=domain)
+        for name, domain in zip("abcde", domains, strict=True)
+    }
     members |= {name: members[name].add_etcd_ports() for name in "abc"}
     roster = create_roster(members.values()).replace_nodes(members.values(), voter_names)
     metadata = SimpleNamespace(
@@ -30,7 +33,9 @@ def create_manager(voter_names, reachable_names, *, is_stopped=False):
         changes=AsyncMock(state=VoterState(roster)),
     )
     supervisor.client.list_reachable_names.side_effect = lambda name: list(reachable_names[name])
-    manager = voter_manager.VoterManager(replica, supervisor, Mock(is_stopped=lambda _: is_stopped))
+    manager = voter_manager.VoterManager(
+        replica, supervisor, Mock(is_stopped=lambda _: is_stopped, has_answered=lambda _: True)
+    )
     manager._working_names = ["a", "b"]
     manager._observations = dict.fromkeys("abde", Observation(100)) | {"c": ABSENT}
     return manager, supervisor
@@ -55,6 +60,19 @@ async def test_failed_link_removes_no_voter(reachable_names, expected_message):
     with pytest.raises(UnavailableError, match=expected_message):
         await manager._make_next_change()
     assert supervisor.changes.method_calls == []
+
+
+async def test_failed_invitation_is_repeated_before_a_domain_gets_a_second_voter(monkeypatch):
+    monkeypatch.setattr(voter_manager, "_INVITATION_SECONDS", 0)
+    manager, supervisor = create_manager("ab", {}, domains="xyzxz")
+    supervisor.client.is_joining.return_value = False
+    supervisor.client.invite_node.side_effect = UnavailableError("no answer")
+    for _ in range(5):
+        await manager._make_next_change()
+        for name in "de":
+            manager._observations[name] = manager._observe_node(name, False, 1.0)
+    names = [call.args[0].name for call in supervisor.client.invite_node.call_args_list]
+    assert names == ["e"] * 4 + ["d", "e"]
 
 
 async def test_no_second_node_is_invited_while_the_first_is_joining(monkeypatch):

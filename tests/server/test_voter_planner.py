@@ -72,7 +72,7 @@ def test_answering_voter_is_removed_only_for_a_successor():
 @pytest.mark.parametrize(
     ("layout", "lost", "expected"),
     [
-        ("ABCabc", "", ["n5", "n3", "n4"]),
+        ("ABCabc", "", ["n5"]),
         ("ABCab", "", ["n3", "n4"]),
         ("AABab", "", ["n4"]),
         ("AABa", "", []),  # Uploads would be acknowledged with the ledger in one domain.
@@ -93,10 +93,24 @@ def test_vote_is_reserved_for_a_restarting_node_unless_uploads_wait_for_it():
 
 
 def test_node_that_ignores_its_invitation_does_not_block_the_others():
+    def plan_invitations(layout, count):
+        ignoring = STABLE._replace(invitation_count=count)
+        return create_planner(layout, removed="n2", n2=ABSENT, n3=ignoring).plan_invitations()
+
+    assert plan_invitations("ABCcc", 1) == plan_invitations("ABCaa", 1) == ["n4", "n3"]
+    assert plan_invitations("ABCca", 3) == ["n3"]
+    assert plan_invitations("ABCca", 4) == ["n4", "n3"]
+
+
+@pytest.mark.parametrize(("removal_count", "expected"), [(1, []), (2, []), (3, ["n3"])])
+def test_vacant_vote_waits_briefly_for_a_domain_that_has_just_returned(removal_count, expected):
     planner = create_planner(
-        "ABCca", removed="n2", n2=ABSENT, n3=STABLE._replace(invitation_count=1)
+        "ABCa",
+        removed="n2",
+        removal_times={"n2": [DAY_SECONDS - 1] * removal_count},
+        n2=Observation(answering_seconds=0.5),
     )
-    assert planner.plan_invitations() == ["n4", "n3"]
+    assert planner.plan_invitations() == expected
 
 
 def test_vote_moves_to_a_domain_without_one_once_its_node_is_stable():

@@ -30,6 +30,10 @@ _MAX_RESERVATION_SECONDS = 60.0
 # Each removal of the last day multiplies the time for which a node must answer without a gap.
 _FIRST_DELAY_SECONDS, _DELAY_FACTOR, _REMOVAL_MEMORY_SECONDS = 0.5, 4.0, 86_400.0
 _MAX_VACANCY_DELAY_SECONDS = 600.0  # While only two nodes vote.
+# A second voter in one domain must be replaced later, and until then that domain's loss stops the
+# service. So a vacant vote waits for the other domains: for this many invitations of their nodes,
+# of at most 10 s each, and for a node that answers and becomes eligible within this time.
+_MAX_DOMAIN_INVITATION_COUNT, _MAX_DOMAIN_WAIT_SECONDS = 4, 10.0
 
 
 class Observation(NamedTuple):
@@ -83,7 +87,10 @@ class VoterPlanner:
         pair, former = self.state.roster.voter_names, self.state.former_voter
         if len(pair) == VOTER_COUNT or (former is not None and self._is_reserved_for(former.name)):
             return []
-        return self._rank_candidates(pair, _MAX_VACANCY_DELAY_SECONDS)
+        names = self._rank_candidates(pair, _MAX_VACANCY_DELAY_SECONDS)
+        if awaited_names := self._list_awaited_nodes(pair):
+            return [name for name in names if name in awaited_names]
+        return names
 
     def build_removal_times(self, removal: Removal) -> dict[str, list[float]]:
         times = {name: self._list_removal_times(name) for name in self.members}
@@ -120,6 +127,24 @@ class VoterPlanner:
             >= self.rebuild_after_seconds * self._compute_delay_factor(candidate, name)
         ]
         return Removal(name, "another failure domain can have a voter", successors)
+
+    def _list_awaited_nodes(self, pair: list[str]) -> list[str]:
+        """Return the nodes of domains without a voter, while one of them may soon take the vote."""
+        domains = FailureDomains(self.members)
+        names = [
+            name
+            for name in self.members
+            if domains.count_domains([*pair, name]) > domains.count_domains(pair)
+            and name not in self.leaving_names
+        ]
+        invitation_count = sum(self._get_observation(name).invitation_count for name in names)
+        is_expected = any(
+            self._get_observation(name).answering_seconds > 0
+            and _FIRST_DELAY_SECONDS * self._compute_delay_factor(name)
+            <= self._get_stable_seconds(name) + _MAX_DOMAIN_WAIT_SECONDS
+            for name in names
+        )
+        return names if is_expected and invitation_count < _MAX_DOMAIN_INVITATION_COUNT else []
 
     def _is_reserved_for(self, name: str) -> bool:
         """Return whether the absent node may soon return, and uploads do not wait for it."""
