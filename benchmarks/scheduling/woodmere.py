@@ -111,9 +111,6 @@ def simulate_week(day_count: float, worker_count: int, is_model_small: bool) -> 
     return {
         "megabytes_per_meter_month": sent + received,
         "sent_megabytes_per_meter_month": sent,
-        "inference_megabytes_per_meter_month": scale_bytes(
-            add_framing(traffic.inference_bytes), traffic.inference_bytes
-        ),
         "is_model_small": is_model_small,
         "busiest_meter_megabytes": size_ratio * traffic.max_device_bytes / 1e6,
         "cap_megabytes": scenario.coordinator.scheduling.monthly_data_cap_bytes / 1e6,

@@ -4,7 +4,7 @@ import time
 
 import pytest
 
-from fedpace.ledger import data_usage
+from fedpace.ledger import cap_budget, data_usage
 from fedpace.ledger.check_in import compute_pause_wait
 from fedpace.ledger.records import PauseRecord
 from fedpace.ledger.settings import SchedulingSettings, Settings
@@ -46,4 +46,4 @@ def test_refusal_of_a_paused_upload_has_the_wait_of_the_data_cap(tmp_path, worke
         time.sleep(0.1)
         assert get_retry_seconds() <= 60
         change_settings(connection, f"scheduling.monthly_data_cap_bytes={CAP_BYTES}")
-        assert 0 < get_retry_seconds() - data_usage.compute_minimum_wait(CAP_BYTES) < 61
+        assert 0 < get_retry_seconds() - cap_budget.compute_minimum_wait(CAP_BYTES) < 61

@@ -96,7 +96,7 @@ def create_settings(cap_bytes):
 
 @pytest.mark.parametrize("size", [5000, 50_000, 50_100])
 @pytest.mark.parametrize("features", [set(), {Feature.COMPACT, Feature.VALIDATION}])
-def test_minimum_cap_allows_any_device_a_job_on_the_first_day(size, features):
+def test_minimum_cap_allows_a_job_on_the_first_day_and_each_device_one_in_the_month(size, features):
     schema = ModelSchema((TensorSpec("weights", (size,)),))
     with pytest.raises(InputError) as caught:
         validate_data_cap(create_settings(1), schema)
@@ -104,6 +104,9 @@ def test_minimum_cap_allows_any_device_a_job_on_the_first_day(size, features):
     validate_data_cap(settings, schema)
     state = MemoryCoordinator(settings, schema).state
     assert compute_wait_seconds(state, JobAdmission(), None, features, now_seconds=0.0) == 0
+    for index in range(100):
+        arguments = state, JobAdmission(), None, features, 31 * DAY_SECONDS - 1.0
+        assert compute_wait_seconds(*arguments, device_id=f"meter-{index}") == 0
 
 
 def test_low_cap_of_an_earlier_release_does_not_block_other_settings():

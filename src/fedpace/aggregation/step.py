@@ -37,6 +37,7 @@ from fedpace.aggregation.probes import (
 )
 from fedpace.aggregation.rounding import remove_inexact_form, select_tolerance
 from fedpace.aggregation.selection import Selection
+from fedpace.aggregation.served_rounding import restore_inference, round_inference
 from fedpace.aggregation.statistics import (
     CLIP_RATIO,
     StatisticsPlan,
@@ -65,6 +66,7 @@ from fedpace.ledger.rows import Rows
 from fedpace.ledger.settings import MAX_UPDATES_PER_VERSION
 from fedpace.ledger.updates import RESOLUTION_DTYPE, Outcome, get_role_norms
 from fedpace.model.arithmetic import Float64Array
+from fedpace.model.compact import EXACT_TOLERANCE
 from fedpace.model.schema import ModelSchema, Vector
 from fedpace.policy.interface import (
     ClippingPolicy,
@@ -179,7 +181,8 @@ def plan_step(selection: Selection, parent: Checkpoint) -> StepPlan:
     probes = plan_probes(selection, parent, all_rows)
     rows = all_rows.compress(~probes.is_probe)
     policy = create_policy(settings.policy, selection.format_version)
-    parent = select_start(selection, remove_probe(selection, parent), policy)
+    parent = restore_inference(selection, remove_probe(selection, parent))
+    parent = select_start(selection, parent, policy)
     parent = restore_training(probes, selection, parent, policy)
     context = StepContext(
         version=selection.parent.version,
@@ -273,13 +276,18 @@ def finish_step(plan: StepPlan, totals: IntegerArray) -> Publication:
     checkpoint, pace, tolerance = replace(plan.parent, served=None), selection.parent.pace, 0.0
     if len(plan.batch.norm):
         checkpoint, pace, tolerance = _run_policy(plan, sums)
+    checkpoint = round_inference(selection, plan.parent, checkpoint)
     checkpoint, probe = insert_probe(probes, selection, checkpoint)
+    if probe:  # Rounding could differ by more than the trial's two models.
+        tolerance = 0.0
+    if selection.settings.scheduling.is_inference_rounded:
+        tolerance = max(tolerance, EXACT_TOLERANCE)
     return Publication(
         selection,
         checkpoint,
         pace,
         probes.expand_weights(plan.weights[0]),
-        0.0 if probe else tolerance,  # Rounding could differ by more than the trial's two models.
+        tolerance,
         _encode_sketches(selection, sketches),
         probe,
         *compute_slopes(probes, selection, sums[len(plan.weights) :]),

@@ -8,8 +8,8 @@ from functools import partial
 from typing import Any, NamedTuple
 
 from fedpace.detection.results import find_served_threshold
-from fedpace.ledger import data_usage
-from fedpace.ledger.devices import Device
+from fedpace.ledger import cap_budget, data_usage
+from fedpace.ledger.devices import Device, compute_device_key
 from fedpace.ledger.records import StoredWeights
 from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.ledger.timeline.state import Event, EventKind
@@ -26,6 +26,7 @@ _PENDING_JUMP_WAIT_SECONDS = 600.0
 # A probe then has `minimum_sample_count` samples. It returns soon, and its update is a gradient.
 _PROBE_DEADLINE_SECONDS = 0.001
 _MAX_CAP_WAIT_SECONDS = 86400.0
+_PHASE_COUNT = 4093  # A prime, so that a phase is independent of samples by the key's bits.
 _MAX_EXCLUDED_WAIT_SECONDS = 900.0
 # A paused upload waits this multiple of the pause, and at least this share of a check-in's wait.
 _PAUSE_WAIT_RATIO, _FIRST_PAUSE_WAIT_SHARE = 3.0, 0.05
@@ -69,10 +70,10 @@ def get_inference_interval(
     be shorter than the configured interval, and must show whether the device can run the release.
     """
     interval_seconds = 0.0 if is_canary else metadata.settings.scheduling.inference_interval_seconds
-    if cap_bytes := metadata.settings.scheduling.monthly_data_cap_bytes:
+    if metadata.settings.scheduling.monthly_data_cap_bytes:
         encoding = get_offered_encoding(metadata, metadata.inference, features)
         length = get_payload_length(metadata.schema, encoding)
-        cap_seconds = data_usage.compute_inference_interval(cap_bytes, length)
+        cap_seconds = cap_budget.compute_inference_interval(_get_cap_budget(metadata), length)
         interval_seconds = max(interval_seconds, cap_seconds)
     if (rollback := _find_last_rollback(metadata)) is None:
         return interval_seconds
@@ -101,9 +102,13 @@ def compute_cap_wait(
     *,
     upload_bytes: int,
     download_bytes: int,
+    device_id: str | None = None,
 ) -> float:
-    """Return the seconds until the data cap allows the device these bodies; 0 means now."""
-    if not (cap_bytes := metadata.settings.scheduling.monthly_data_cap_bytes):
+    """Return the seconds until the data cap allows the device these bodies; 0 means now.
+
+    Under a low cap, that depends on `device_id`. None stands for the earliest device.
+    """
+    if not metadata.settings.scheduling.monthly_data_cap_bytes:
         return 0.0
     month = data_usage.get_month(metadata.clock, now_seconds)
     jump_seconds = get_pending_jump(metadata.clock_lags, now_seconds)  # Only in format 3.
@@ -111,7 +116,16 @@ def compute_cap_wait(
         return _PENDING_JUMP_WAIT_SECONDS  # The traffic would count towards a month that is over.
     usage = device.get_usage(month) if device else data_usage.DataUsage()
     total = data_usage.add_job(usage, upload_bytes, download_bytes)
-    return data_usage.compute_cap_wait(cap_bytes, total, month, now_seconds)
+    budget, phase = _get_cap_budget(metadata), 0.0
+    if budget.slot_bytes and device_id is not None:
+        phase = compute_device_key(device_id)[1] % _PHASE_COUNT / _PHASE_COUNT
+    return cap_budget.compute_allowance_wait(budget, usage, total, month, now_seconds, phase=phase)
+
+
+def _get_cap_budget(metadata: Metadata) -> cap_budget.CapBudget:
+    scheduling = metadata.settings.scheduling
+    lengths = scheduling.get_model_lengths(metadata.schema)
+    return cap_budget.divide_cap(scheduling.monthly_data_cap_bytes, *lengths)
 
 
 def compute_pause_wait(metadata: Metadata, now_seconds: float) -> float:
@@ -124,7 +138,7 @@ def compute_pause_wait(metadata: Metadata, now_seconds: float) -> float:
     events = reversed(metadata.timeline.events if metadata.timeline else [])
     start_seconds = next((item.time_seconds for item in events if item.kind == EventKind.PAUSE), 0)
     wait_seconds = _PAUSE_WAIT_RATIO * (now_seconds - start_seconds)
-    max_seconds = data_usage.compute_minimum_wait(cap_bytes)
+    max_seconds = cap_budget.compute_minimum_wait(cap_bytes)
     return min(max(wait_seconds, _FIRST_PAUSE_WAIT_SHARE * max_seconds), max_seconds)
 
 
@@ -140,7 +154,11 @@ def get_validation_bytes(metadata: Metadata, features: Set[Feature]) -> int:
 
 
 def _compute_job_wait(
-    state: LedgerState, device: Device | None, features: Set[Feature], now_seconds: float
+    state: LedgerState,
+    device: Device | None,
+    features: Set[Feature],
+    now_seconds: float,
+    device_id: str | None,
 ) -> float:
     """Return the seconds until the data cap allows a job, or instead a validation if it may come.
 
@@ -149,11 +167,11 @@ def _compute_job_wait(
     metadata, terms = state.metadata, get_job_terms(state, features)
     upload_bytes = get_payload_length(metadata.schema, terms.upload_encoding)
     download_bytes = get_payload_length(metadata.schema, terms.download_encoding)
-    compute_wait = partial(compute_cap_wait, metadata, device, now_seconds)
+    compute_wait = partial(compute_cap_wait, metadata, device, now_seconds, device_id=device_id)
     wait_seconds = compute_wait(upload_bytes=upload_bytes, download_bytes=download_bytes)
     if Feature.VALIDATION in features and metadata.settings.validation.mode != "off":
         length = get_validation_bytes(metadata, features)
-        if data_usage.is_affordable(metadata.settings.scheduling.monthly_data_cap_bytes, length):
+        if cap_budget.is_affordable(_get_cap_budget(metadata), length):
             return max(wait_seconds, compute_wait(upload_bytes=0, download_bytes=length))
     return wait_seconds
 
@@ -166,6 +184,7 @@ def compute_wait_seconds(
     now_seconds: float,
     *,
     is_excluded: bool = False,
+    device_id: str | None = None,
 ) -> float:
     """Return the seconds that a device should wait before it asks again; 0 means train now."""
     metadata, wait_seconds = state.metadata, state.compute_check_in_wait(device, now_seconds)
@@ -173,7 +192,7 @@ def compute_wait_seconds(
         wait_seconds = min(metadata.settings.maximum_interval_seconds, _MAX_EXCLUDED_WAIT_SECONDS)
     cap_bytes = metadata.settings.scheduling.monthly_data_cap_bytes
     if cap_bytes and not wait_seconds:
-        wait_seconds = _compute_job_wait(state, device, features, now_seconds)
+        wait_seconds = _compute_job_wait(state, device, features, now_seconds, device_id)
         # The device must notice a higher cap, and new inference weights.
         wait_seconds = min(wait_seconds, _MAX_CAP_WAIT_SECONDS)
     wait_seconds = wait_seconds or admission.compute_wait_seconds(
@@ -183,7 +202,7 @@ def compute_wait_seconds(
         node_count=len(metadata.members),
     )
     if cap_bytes and wait_seconds:
-        return max(wait_seconds, data_usage.compute_minimum_wait(cap_bytes))
+        return max(wait_seconds, cap_budget.compute_minimum_wait(cap_bytes))
     return wait_seconds
 
 
@@ -205,7 +224,7 @@ def build_check_in(
     inference = canary.weights if canary else metadata.inference
     fields: dict[str, Any] = {}
     if cap_bytes := metadata.settings.scheduling.monthly_data_cap_bytes:
-        interval_seconds = data_usage.compute_minimum_wait(cap_bytes)
+        interval_seconds = cap_budget.compute_minimum_wait(cap_bytes)
         fields["retry_interval_seconds"] = _round_duration(interval_seconds)
     if Feature.COMPACT in features:
         interval_seconds = get_inference_interval(metadata, features, is_canary=canary is not None)

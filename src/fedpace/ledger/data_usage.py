@@ -1,11 +1,6 @@
-"""Each device's traffic in the current UTC calendar month, and the data cap.
-
-The ledger sees a device's traffic only with its accepted updates. The cap is therefore divided:
-one share for what the ledger counts, and others for what check-in bounds by intervals.
-"""
+"""Each device's traffic in the current UTC calendar month, as its accepted updates report it."""
 
 import functools
-import math
 from collections.abc import Sequence
 from typing import Any, NamedTuple, TypeVar
 
@@ -25,12 +20,7 @@ _FRAMING_DIVISOR = 16
 _JOB_REQUEST_COUNT = 3
 _MAX_KIBIBYTES = _MAX_EARLIER_SECONDS = 2**32 - 1
 
-# Shares of the cap. The remaining tenth is for jobs that a device abandons after its last update.
-_COUNTED_SHARE, _INFERENCE_SHARE, _CHECK_IN_SHARE = 0.6, 0.2, 0.1
-# This part of the counted share is available on the first day, and the rest accrues evenly, so
-# that the fleet still learns at the end of the month.
-_INITIAL_ALLOWANCE_SHARE = 0.25
-_MIN_MONTH_SECONDS, _MAX_MONTH_SECONDS = 28 * 86400, 31 * 86400
+_MIN_MONTH_SECONDS = 28 * 86400
 
 
 class DataUsage(NamedTuple):
@@ -170,38 +160,3 @@ def get_monthly_bytes(devices: Rows, month: Month) -> tuple[NDArray[Any], NDArra
     uploaded += earlier_uploaded.astype(np.int64)
     downloaded += earlier - earlier_uploaded.astype(np.int64)
     return factors * uploaded, factors * downloaded
-
-
-def compute_cap_wait(
-    cap_bytes: int, usage: Sequence[int], month: Month, now_seconds: float
-) -> float:
-    """Return the seconds until the cap allows `usage`, which includes the job in question."""
-    share = 1024 * sum(usage) / (_COUNTED_SHARE * cap_bytes)
-    month_share = min(1.0, (share - _INITIAL_ALLOWANCE_SHARE) / (1 - _INITIAL_ALLOWANCE_SHARE))
-    # Days that the wall clock has skipped accrue nothing, since it may be wrong.
-    start_seconds = max(month.start_seconds, month.first_arrival_seconds)
-    ready_seconds = start_seconds + month_share * (month.end_seconds - month.start_seconds)
-    return max(0.0, min(ready_seconds, month.end_seconds) - now_seconds)
-
-
-def is_affordable(cap_bytes: int, download_bytes: int) -> bool:
-    """Return whether a device that reserves these bytes keeps half of the counted share."""
-    return 1024 * sum(_get_job_kibibytes(0, download_bytes)) <= _COUNTED_SHARE * cap_bytes / 2
-
-
-def compute_minimum_cap(upload_bytes: int, download_bytes: int) -> int:
-    """Return the lowest cap under which a device can train on every day of the month."""
-    job_bytes = 1024 * sum(compute_job_kibibytes(upload_bytes, download_bytes))
-    return math.ceil(job_bytes / (_COUNTED_SHARE * _INITIAL_ALLOWANCE_SHARE))
-
-
-def compute_minimum_wait(cap_bytes: int) -> float:
-    """Return the time between check-ins that keeps them within their share of the cap."""
-    request_bytes = REQUEST_SENT_BYTES + REQUEST_RECEIVED_BYTES
-    return _MAX_MONTH_SECONDS * request_bytes / (_CHECK_IN_SHARE * cap_bytes)
-
-
-def compute_inference_interval(cap_bytes: int, download_bytes: int) -> float:
-    """Return the time between downloads of inference weights that keeps them within their share."""
-    request_bytes = add_framing(download_bytes) + REQUEST_SENT_BYTES + REQUEST_RECEIVED_BYTES
-    return _MAX_MONTH_SECONDS / max(1, _INFERENCE_SHARE * cap_bytes // request_bytes)

@@ -4,6 +4,9 @@ from typing import Annotated, Literal
 
 import msgspec
 
+from fedpace.model.compact import get_download_encoding
+from fedpace.model.encoding import Encoding, get_payload_length
+from fedpace.model.schema import ModelSchema
 from fedpace.policy.interface import Pace
 
 _NonNegative = Annotated[float, msgspec.Meta(ge=0, le=1e12)]
@@ -23,10 +26,25 @@ class SchedulingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True
     #
     # See journal/compact-transfers.md.
     upload_encoding: Literal["int16", "int8"] = "int16"
+    # "float16" rounds the served model itself, also in exports, which halves the downloads for
+    # inference and validation. It is off because it damages a model with sensitive values, such as
+    # frequencies. Use it under a low data cap, if your model's loss is the same in float16.
+    #
+    # See journal/meter-bytes.md.
+    inference_encoding: Literal["float32", "float16"] = "float32"
     # The least time between a device's downloads of stable weights. A rollback ends the wait.
     inference_interval_seconds: _NonNegative = 86400.0
     # The limit per device and UTC calendar month, in both directions together. 0: no cap.
     monthly_data_cap_bytes: Annotated[int, msgspec.Meta(ge=0, le=10**12)] = 0
+
+    @property
+    def is_inference_rounded(self) -> bool:
+        return self.compact_transfers and self.inference_encoding == "float16"
+
+    def get_model_lengths(self, schema: ModelSchema) -> tuple[int, int]:
+        """Return the bytes of float32 weights, and of a download of new inference weights."""
+        encoding = get_download_encoding(schema) if self.is_inference_rounded else Encoding.FLOAT32
+        return get_payload_length(schema, Encoding.FLOAT32), get_payload_length(schema, encoding)
 
     def get_deadline(self, pace: Pace) -> float:
         configured = self.deadline_seconds

@@ -19,7 +19,8 @@ from fedpace.model.encoding import (
 from fedpace.model.schema import ModelSchema, Vector
 
 # A normal float16 is within 2^-11 of its value. A larger error means underflow or overflow.
-_MAX_RELATIVE_ERROR = 2.0**-11
+MAX_RELATIVE_ERROR = 2.0**-11
+EXACT_TOLERANCE = 1e-300  # For `round_weights`: it admits only a compact form without any error.
 
 
 class RoundedWeights(NamedTuple):
@@ -55,7 +56,7 @@ def round_weights(schema: ModelSchema, weights: Vector, tolerance: float) -> Rou
         return None
     for tensor in schema.tensors:
         part = slice(start, start := start + tensor.size)
-        limit = _MAX_RELATIVE_ERROR * compute_payload_norm(weights[part])
+        limit = MAX_RELATIVE_ERROR * compute_payload_norm(weights[part])
         if compute_payload_norm(error[part]) > limit:
             return None
     return RoundedWeights(encoding, payload, decoded)

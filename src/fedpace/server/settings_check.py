@@ -8,11 +8,10 @@ from fedpace.aggregation.step import normalize_pace
 from fedpace.errors import InputError
 from fedpace.extents.archive import validate_archive_url
 from fedpace.files.number_bounds import check_number_bounds
-from fedpace.ledger.data_usage import compute_minimum_cap
+from fedpace.ledger.cap_budget import compute_minimum_cap
 from fedpace.ledger.records import FORMAT_VERSION
 from fedpace.ledger.settings import Settings
 from fedpace.ledger.state import Metadata
-from fedpace.model.encoding import Encoding, get_payload_length
 from fedpace.model.schema import ModelSchema
 from fedpace.policy.interface import Pace, PolicySpec
 from fedpace.policy.registry import create_policy
@@ -37,18 +36,19 @@ def validate_settings(settings: Settings, format_version: int = FORMAT_VERSION) 
 
 
 def validate_data_cap(settings: Settings, schema: ModelSchema, current_cap_bytes: int = 0) -> None:
-    """Raise InputError for a new cap under which a device could not train on the first day.
+    """Raise InputError for a new cap under which a device could not both train and predict.
 
     `current_cap_bytes` may be from release 0.2.0, which had a lower minimum.
     """
     cap_bytes = settings.scheduling.monthly_data_cap_bytes
-    length = get_payload_length(schema, Encoding.FLOAT32)  # A device may lack compact transfers.
-    # A validator trains only once the cap also allows it a validation, which is two downloads.
-    minimum_bytes = max(compute_minimum_cap(length, length), compute_minimum_cap(0, 2 * length))
+    minimum_bytes = compute_minimum_cap(*settings.scheduling.get_model_lengths(schema))
     if 0 < cap_bytes < minimum_bytes and cap_bytes != current_cap_bytes:
+        rounded = msgspec.structs.replace(settings.scheduling, inference_encoding="float16")
+        rounded_bytes = compute_minimum_cap(*rounded.get_model_lengths(schema))
+        advice = f"; scheduling.inference_encoding=float16 lowers the minimum to {rounded_bytes}"
         raise InputError(
             f"scheduling.monthly_data_cap_bytes must be 0 or at least {minimum_bytes} "
-            f"for this model, got {cap_bytes}"
+            f"for this model, got {cap_bytes}{advice if rounded_bytes < minimum_bytes else ''}"
         )
 
 

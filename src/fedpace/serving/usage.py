@@ -37,6 +37,7 @@ def is_within_cap(
         now_seconds,
         upload_bytes=0,
         download_bytes=body_bytes + count * (body_bytes + _REQUEST_COUNT * request_bytes),
+        device_id=device_id,
     )
 
 

@@ -161,7 +161,13 @@ class CheckInService:
             state, compute_device_key(device_id)
         )
         seconds = compute_wait_seconds(
-            state, activity.admission, device, features, now_seconds, is_excluded=is_excluded
+            state,
+            activity.admission,
+            device,
+            features,
+            now_seconds,
+            is_excluded=is_excluded,
+            device_id=device_id,
         )
         if seconds and device and (key := find_presence_key(state, device_id, now_seconds)):
             activity.presence_keys.add(key)

@@ -98,7 +98,13 @@ class VirtualCoordinator:
         device = self.state.find_device(device_id)
         is_excluded = membership.is_excluded(self.state, compute_device_key(device_id))
         seconds = compute_wait_seconds(
-            self.state, self._admission, device, features, now_seconds, is_excluded=is_excluded
+            self.state,
+            self._admission,
+            device,
+            features,
+            now_seconds,
+            is_excluded=is_excluded,
+            device_id=device_id,
         )
         if seconds and device and (key := find_presence_key(self.state, device_id, now_seconds)):
             self._append_record(records.PresenceRecord(now_seconds, [key]))

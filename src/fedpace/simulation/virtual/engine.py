@@ -117,6 +117,7 @@ def _take_sample(
         traffic=fleet.traffic.summarize_traffic(),
         inference_version=coordinator.state.inference_version,
         validation_request_count=fleet.validators.request_count,
+        installed_versions=fleet.compute_installed_percentiles(),
         threshold=threshold.score if threshold else None,
         absent_count=absence.absent_count if absence else 0,
         job_rate_per_second=pace.job_rate_per_second / scenario.time_scale,

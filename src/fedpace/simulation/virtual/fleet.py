@@ -21,7 +21,7 @@ from fedpace.simulation.virtual.baselines import PreparedPolicy
 from fedpace.simulation.virtual.coordinator import VirtualCoordinator
 from fedpace.simulation.virtual.results import CohortTotals
 from fedpace.simulation.virtual.schedule import SlotFields
-from fedpace.simulation.virtual.traffic import TrafficMeter
+from fedpace.simulation.virtual.traffic import RequestKind, TrafficMeter
 from fedpace.simulation.virtual.validators import Validators
 
 # Workers train the uploads of this many times the interval between the last two versions.
@@ -58,25 +58,29 @@ class VirtualFleet:
         # Running jobs whose base version is still admissible, in total and by that version.
         self._running_count = 0
         self._running_counts: Counter[int] = Counter()
-        # By device: its inference version, and when it may download another. The fleet starts
+        # By device: its inference version, and when it last downloaded one. The fleet starts
         # with version 0, which it downloaded at random times of the last interval.
         self._inference_versions = array("q", [0]) * scenario.device_count
         phases = np.random.default_rng([scenario.seed, _INFERENCE_STREAM]).random(
             scenario.device_count
         )
         interval_seconds = get_inference_interval(self._metadata, frozenset())
-        self._inference_seconds = array("d", phases * interval_seconds * scenario.time_scale)
+        self._inference_seconds = array("d", (phases - 1) * interval_seconds * scenario.time_scale)
+        # Since the last publication, by cohort index and whether the device is a canary.
+        self._inference_intervals: dict[tuple[int, bool], float] = {}
 
     def copy_totals(self) -> dict[str, CohortTotals]:
         names = [cohort.name for cohort in self._scenario.cohorts]
         return dict(zip(names, map(copy, self._cohorts), strict=True))
 
+    def compute_installed_percentiles(self) -> tuple[int, ...]:
+        return tuple(np.percentile(self._inference_versions, [1, 10, 50], method="lower").tolist())
+
     def check_in(self, slot: SlotFields) -> None:
         index, cohort_index, now_seconds = slot[:3]
         time_scale = self._scenario.time_scale
-        self.traffic.add_check_in(index)
-        if now_seconds >= self._inference_seconds[index]:
-            self._download_inference_weights(index, cohort_index, now_seconds)
+        self.traffic.add_request(index, RequestKind.CHECK_IN)
+        self._download_inference_weights(index, cohort_index, now_seconds)
         validation_seconds = self.validators.start_validation(
             slot, self._features[cohort_index], self._inference_versions
         )
@@ -103,7 +107,7 @@ class VirtualFleet:
             totals.lost_count += 1
             return
         totals.upload_count += 1
-        self.traffic.add_upload(index, self._get_length(job.upload_encoding))
+        self.traffic.add_request(index, RequestKind.UPLOAD, self._get_length(job.upload_encoding))
         downloaded_bytes = self.traffic.get_unreported_bytes(index)
         if self.coordinator.upload_update(
             device.device_id, base_version, job, downloaded_bytes, now_seconds / time_scale
@@ -143,6 +147,7 @@ class VirtualFleet:
             else:
                 totals.rejected_count += 1
         self._pending_cohorts.clear()
+        self._inference_intervals.clear()
 
     def _start_job(self, slot: SlotFields, validation_seconds: float) -> None:
         index, cohort_index, now_seconds = slot[:3]
@@ -159,7 +164,9 @@ class VirtualFleet:
             self._metadata.settings.scheduling.minimum_sample_count,
             validation_seconds,
         )
-        self.traffic.add_download(index, order.download_bytes)
+        is_probe = self.coordinator.state.get_current_entry().probe is not None
+        kind = RequestKind.PROBE if is_probe else RequestKind.TRAINING
+        self.traffic.add_request(index, kind, order.download_bytes)
         plan, job = device.plan_job(order, slot[2:]), None
         if not plan.is_lost:
             job = TrainingJob(
@@ -187,16 +194,20 @@ class VirtualFleet:
         version = metadata.inference_version
         if metadata.channels.release is not None:
             version = self.coordinator.find_served_version(format_device_id(index))
-        if self._inference_versions[index] != version:
+        if self._inference_versions[index] == version:
+            return
+        # As in the clients, the interval of the latest check-in counts from the last download.
+        key = cohort_index, version != metadata.inference_version
+        if key not in self._inference_intervals:
+            seconds = get_inference_interval(metadata, features, is_canary=key[1])
+            self._inference_intervals[key] = seconds * self._scenario.time_scale
+        if now_seconds >= self._inference_seconds[index] + self._inference_intervals[key]:
             encoding = get_offered_encoding(
                 metadata, metadata.list_live_inference()[version], features
             )
-            self.traffic.add_inference_download(index, self._get_length(encoding))
-            interval_seconds = get_inference_interval(metadata, features)
+            self.traffic.add_request(index, RequestKind.INFERENCE, self._get_length(encoding))
             self._inference_versions[index] = version
-            self._inference_seconds[index] = (
-                now_seconds + interval_seconds * self._scenario.time_scale
-            )
+            self._inference_seconds[index] = now_seconds
 
     def _get_length(self, encoding: int) -> int:
         return get_payload_length(self._metadata.schema, encoding)

@@ -30,9 +30,10 @@ class Traffic(msgspec.Struct, frozen=True):
     sent_bytes: int = 0
     received_bytes: int = 0
     max_device_bytes: int = 0  # Both directions of the busiest device.
-    # Weights alone: all of them, and those that devices downloaded for inference.
-    downloaded_bytes: int = 0
-    inference_bytes: int = 0
+    downloaded_bytes: int = 0  # Weights alone.
+    # By the lower-case name of a `RequestKind`. The bytes include the overhead.
+    request_counts: dict[str, int] = {}
+    kind_bytes: dict[str, int] = {}
 
     @property
     def total_bytes(self) -> int:
@@ -56,6 +57,8 @@ class Sample(msgspec.Struct, frozen=True):
     validation_request_count: int = 0  # Since the start.
     absent_count: int = 0  # Of the census's panel, while absent devices hold the served model.
     threshold: float | None = None  # Of the served version.
+    # The 1st, 10th and 50th percentile of the versions with which the devices predict.
+    installed_versions: tuple[int, ...] = ()
 
     def sum_cohorts(self) -> CohortTotals:
         columns = zip(*map(msgspec.structs.astuple, self.cohorts.values()), strict=True)

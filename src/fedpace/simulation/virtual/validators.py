@@ -27,7 +27,7 @@ from fedpace.simulation.tasks.interface import (
 )
 from fedpace.simulation.virtual.coordinator import VirtualCoordinator
 from fedpace.simulation.virtual.schedule import SlotFields
-from fedpace.simulation.virtual.traffic import TrafficMeter
+from fedpace.simulation.virtual.traffic import RequestKind, TrafficMeter
 
 
 class Validators:
@@ -75,9 +75,8 @@ class Validators:
             )
             weights.append(coordinator.get_live_weights(version, encoding))
             if version != inference_versions[index]:
-                self._traffic.add_download(
-                    index, length := get_payload_length(metadata.schema, encoding)
-                )
+                length = get_payload_length(metadata.schema, encoding)
+                self._traffic.add_request(index, RequestKind.VALIDATION, length)
                 byte_count += length
         inference_versions[index] = trial.served_version
         device = self._get_device(index)
@@ -104,5 +103,5 @@ class Validators:
     def deliver_report(self) -> None:
         """Deliver the first report of `reports`."""
         _, index, _, record = heapq.heappop(self.reports)
-        self._traffic.add_upload(index, 0)
+        self._traffic.add_request(index, RequestKind.VALIDATION)
         self._coordinator.report_validation(record)
