@@ -78,6 +78,18 @@ Serving the new weights only to the devices that are online would be safe for ea
 
 `mlp-2` and `mlp-4` resemble `mlp-1`, and the two embedding tasks did not change. Even the exact slope admits nearly all of the harm, so no sketch of it can bound that. A fixed fraction of the step is the only promising rule, but nothing limits the step's length: a quarter already exceeds 5% on one task. None was built.
 
+Two later rules serve the fraction of the step that a quadratic model of the region's loss favours. These runs have `fedpace-4`'s training.
+
+| Task | Serve all | Its exact curvature | The variance of its last updates' slopes, scaled by the present classes' curvature |
+|---|---|---|---|
+| `linear-1` | 0.65, 1.00 | 0.65, 1.00 | 0.65, 1.00 |
+| `mlp-1` | 0.71, 1.00 | 0.71, 1.00 | 0.71, 1.00 |
+| Forecaster | 0.98, 2.59 | 0.98, 1.00 | 0.98, 1.73 |
+| Autoencoder | 0.95, 2.12 | 0.90, 1.00 | 0.95, 2.12 |
+| Fashion-MNIST | 1.00, 2.79 | 0.99, 1.00 | 0.99, 1.00 |
+
+So the curvature decides, and whole updates do not reveal it. `tests/serving/test_undecidable.py` has two fleets with identical updates whose regions differ only in it.
+
 ### Nightly and permanent outages, with controls
 
 `python -m benchmarks.outages --faults nightly,retired,two_days --device-count 100`, and again with `--set coordinator.validation.absence_timeout_seconds=0`. One seed each (31 with validation, 32 without), on design tasks and `fedpace-3`'s training. The nights are hours 2 to 12 and 26 to 36.

@@ -5,12 +5,12 @@
 Without validation, the served model was one to two trials old, and probes took 12% of the jobs. On 16 small and 5 large development cases, it needed 1.61 times the ungated time to a loss: 1.19 for the lost jobs, and 1.42 for the lag. The trials' logs showed three causes:
 
 - A trial that awaited slow devices took 40 to 80 minutes, and asked twice if its first sample fell short. That was the stall of `convolution-correlated`: one trial ran from minute 113 to 194, while the loss fell by a quarter.
-- Probes were charged when they returned. On `tokens-mostly_slow`, seven trials handed out 1,300 probes before the first slow one came back, and the debt then blocked all trials from minute 82 to 222.
+- Probes were charged when they returned. On `tokens-mostly_slow`, six trials handed out 1,100 probes within half an hour, and no trial then ran from minute 82 to 222.
 - On a plateau, noisy losses could not confirm a gain of 1%, so trials were refused for hours.
 
 ## Design
 
-The inference weights average the training weights over 8% of their age, and every ordinary update reports the loss of the training weights for free. In traces of a faulty fifth of the devices, those losses rose about three times as fast as the loss of the average. So:
+The inference weights average the training weights over 8% of their age, and every ordinary update reports the loss of the training weights for free. In traces of a faulty fifth of the devices, those losses usually rose sooner and faster than the loss of the average. So:
 
 | Rule | Reason |
 |---|---|
@@ -23,7 +23,7 @@ The inference weights average the training weights over 8% of their age, and eve
 
 ## Options
 
-The choice of the served version does not change training, so rules were replayed on 100 recorded runs: 21 without a fault, and the others with a faulty fifth or a regional outage. Delay is the time to a loss over that of the run's own candidates.
+The choice of the served version does not change training, so rules were replayed on recorded runs of development cases: 21 without a fault, and 37 to 79 with a faulty fifth or a regional outage, more for the later rows. Delay is the time to a loss over that of the run's own candidates.
 
 | Rule after an accepted trial | Delay, small fleets | Large fleets | Worst rise under a fault |
 |---|---|---|---|
@@ -33,6 +33,49 @@ The choice of the served version does not change training, so rules were replaye
 | Serve while the updates' squared norms do not rise, which needs no losses | 1.28 | 1.34 | 1.14, since a wrong decay shrinks them |
 | Serve while the losses do not rise, at once | 1.22 | 1.22 | 1.34 |
 | The same with the rules above | 1.32 | 1.27 | 1.04 |
+
+A veto on the latest 8 to 32 losses changed no run's peak by more than a point, and was not built.
+
+## Results
+
+The first design runs took the 21 cases from 1.61 to 1.44 times the ungated time, and the probes from 12% to 8% of the jobs. On `convolution-all_slow`, the first trial had spent 44 minutes on the candidate of a single update. Waiting for 32 updates, and spreading the queue over a job's delay, took it from 2.3 to 1.76.
+
+These runs came afterwards, with one seed. Other changes of the gate and the policy lie between the columns.
+
+| Benchmark | Before | After |
+|---|---|---|
+| `benchmarks.validation delay --no-deadlines`, probes; three of its four cases were design cases with another seed | 2.1 | 1.44 |
+| Its `convolution-correlated`: the loss after four hours, over the ungated one | 1.77 | 0.99 |
+| Its first gains, in minutes | 24, 60, 75, 111 | 39, 60, 84, 75 |
+| `benchmarks.policy development --reporting loss`, all 35 cases; release 0.3.0 has 0.70 | 0.64 | 0.76 |
+| The pretrained ones; release 0.3.0 has 0.68 | 0.48 | 0.61 |
+| `benchmarks.validation faults --hours 5`: runs over 1.05, of 120 | 0 | 1, at 1.078 |
+| `benchmarks.outages --faults region`, without validation: the worst of 20 runs | | 1.001 |
+
+The run at 1.078 is `graph-1` with reversed updates. It stays at 1.000 if the losses serve nothing. It is a held-out case, so no rule was changed for it.
+
+Without reported losses, nothing is served between trials. `convolution-correlated` then still stalls: its slow devices gain at the typical device's expense, as faulty ones would, and candidates that were 22% and 43% better were refused.
+
+## Lag under a drift
+
+A drift raises the ordinary losses as a fault does, so they serve little. The figures are the served loss over the ungated one, in the drift tests of `test_serving.py`.
+
+| Rule | 100 devices | 400 slow devices, two seeds | Cost |
+|---|---|---|---|
+| Trials alone | 1.15 | Between 1.05 and 1.10 | |
+| As shipped | 1.11 | 1.06, 1.07 | |
+| Serve everything until a refusal | 1.007 | 1.003, 1.001 | A rise of 86% under faulty firmware |
+
+The wait after a start, a rollback or an upgrade is undecidable until each device has trained again, as `tests/serving/test_undecidable.py` shows.
+
+## Samples that held or misled a trial
+
+| Symptom | Rule | Result |
+|---|---|---|
+| 8% of the devices had 90% of the loss, and an arm had one of them | If the mean loss is five times the median, unconfirmed slopes need 96 probes and a significant gain of the losses | Rises over 10% in 2 of 10 seeds before, and none after. The sample size alone left 3 |
+| Noise made a slow rise look like changed data | That test ignores the gains that slopes have claimed | A peak of 1.10 became 1.046 |
+| After crashes, 4 of 171 validation requests stayed unanswered, and none replaced them | Replacement continues while the latest 48 were all answered | Decided |
+| A device took probes and never uploaded | After three unanswered ones, the trial leaves it out | Decided |
 
 ## Wrong guesses
 
