@@ -12,6 +12,8 @@ from fedpace.model.schema import ModelSchema, TensorSpec
 from fedpace.policy.interface import PolicySpec
 from fedpace.protocol.messages import Feature
 from tests.aggregation.test_compact_weights import CompactCoordinator, train_version
+from tests.aggregation.test_rounding_trial import SharedTensorTask
+from tests.policy.properties.fleets import simulate_fleet
 from tests.support.installations import run_fedpace
 from tests.support.traffic import FAST_SETTINGS, open_device, upload_and_resolve
 
@@ -60,6 +62,14 @@ def test_held_weights_are_not_rounded_and_restored_weights_are_not_replaced():
     assert restore_inference(selection, published).inference.tolist() == (2 * INITIAL).tolist()
     restored = restore_inference(selection, Checkpoint(INITIAL, INITIAL, published.policy))
     assert restored.inference is INITIAL and not restored.policy.state
+
+
+@pytest.mark.parametrize("reporting", ["validation", "loss", "nothing"])
+def test_gate_serves_no_model_that_rounding_has_damaged(reporting):
+    task = SharedTensorTask(0, reporting, 30_000, is_frozen=True)
+    settings = Settings(scheduling=SchedulingSettings(inference_encoding="float16"))
+    losses = simulate_fleet(task, 0, 2, device_count=100, coordinator=settings).get_losses()
+    assert losses.max() <= 1.05 * losses[0]
 
 
 def test_node_serves_the_compact_form_and_its_history_replays(start_cluster):

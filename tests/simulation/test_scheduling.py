@@ -126,3 +126,15 @@ def test_job_rate_limits_uploads_and_check_ins_but_not_one_cohort():
     assert sum(counts) == pytest.approx(6000, rel=0.3)
     assert counts[0] < 1.5 * counts[1]
     assert last.traffic.check_in_count - middle.traffic.check_in_count < 4 * sum(counts)
+
+
+def test_only_canary_devices_download_within_the_inference_interval():
+    scenario = load_reliable_scenario(
+        "device_count=200",
+        "duration_seconds=20000",
+        "coordinator.scheduling.inference_interval_seconds=1e12",
+        "coordinator.rollout={stages=['50%'], stage_seconds=1e6, report_count=0}",
+    )
+    traffic = run_simulation(scenario).samples[-1].traffic
+    assert traffic.request_counts["inference"] == pytest.approx(100, rel=0.25)
+    assert sum(traffic.kind_bytes.values()) == pytest.approx(traffic.total_bytes, abs=10)

@@ -22,7 +22,7 @@ _UNROUNDED_KEY = "fedpace.rounding.inference"
 def round_inference(selection: Selection, parent: Checkpoint, checkpoint: Checkpoint) -> Checkpoint:
     """Return `checkpoint` as it is published. Held weights keep their bits."""
     exact, policy = checkpoint.inference, checkpoint.policy
-    if not selection.settings.scheduling.is_inference_rounded:
+    if not selection.settings.scheduling.is_inference_rounded or _lacks_losses(selection):
         return checkpoint
     if np.array_equal(exact, get_served_weights(parent)):
         return checkpoint
@@ -41,6 +41,14 @@ def restore_inference(selection: Selection, parent: Checkpoint) -> Checkpoint:
     if not np.array_equal(_round_vector(selection.schema, exact), parent.inference):
         return parent
     return replace(parent, inference=exact, served=get_served_weights(parent))
+
+
+def _lacks_losses(selection: Selection) -> bool:
+    """Return whether the gate has only slopes, which miss the rounding of a frozen value."""
+    if not selection.is_gated or selection.is_validated or selection.settings.evaluation.hook:
+        return False
+    has_loss = np.isfinite(selection.get_applied_rows()["training_loss"])
+    return 2 * int(np.count_nonzero(has_loss)) <= len(has_loss)
 
 
 def _round_vector(schema: ModelSchema, weights: Vector) -> Vector:

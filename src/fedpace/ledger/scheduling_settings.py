@@ -27,8 +27,9 @@ class SchedulingSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True
     # See journal/compact-transfers.md.
     upload_encoding: Literal["int16", "int8"] = "int16"
     # "float16" rounds the served model itself, also in exports, which halves the downloads for
-    # inference and validation. It is off because it damages a model with sensitive values, such as
-    # frequencies. Use it under a low data cap, if your model's loss is the same in float16.
+    # inference and validation. Under a gate it needs validation, reported losses or a hook. It is
+    # off because a model with sensitive values, such as frequencies, is then never served, or
+    # damaged without a gate. Use it under a low data cap, if your loss is the same in float16.
     #
     # See journal/meter-bytes.md.
     inference_encoding: Literal["float32", "float16"] = "float32"
