@@ -86,3 +86,24 @@ run that committed its entries within the 30 s let the member catch up from the 
 and 8 s for the next check-in. Each failed once on overloaded cores, where the logs show normal progress. It now
 waits for the voters in the status, for the manual's 90 s at most, and for the check-in with the usual timeout.
 Without the fix, neither ever happens.
+
+## Existing tests that changed after `35832b17`
+
+By a tester (a model) who wrote none of these changes. Changes of a path, added cases and removed expected-failure marks are not listed.
+
+| Change | Verdict |
+|---|---|
+| `test_former_voters.py` replaced the test of two old disks | Weakened in one case: no test kept old disks with equal logs from starting while the current voters answer. Restored. The exit of a second cluster is still asserted, since the expected failure accepts only its own exception |
+| The planner removes a silent voter without a spare after 300 s, not 10 s | A change of the product. Both timeouts are asserted to 0.1 s. The flapping test keeps its limits |
+| A removed voter replaces a full disk in a cold start | Stricter: it was an expected failure, and now also checks the records |
+| The membership model has added nodes and provisional rosters | Not weakened. The earlier bounds and counterexamples remain |
+| `test_leadership.py`: a fast voter claims publication, instead of the slow one naming it | As strict, with `test_slowness.py` for the choice of the fastest. Only the scenario `slow_nodes` connects the two halves |
+| Without losses, the test of sensitive values requires that no version is rounded | Stricter for the loss. The earlier assertion required the harmful rounding |
+| `test_refused_jobs.py` runs with and without the gate | Not weakened. Without the gate, every version still counts |
+| `test_broadcast.py` counts calls, not waits | Not weakened. The counts are the same, and a new test requires no wait |
+| `test_clock.py`: the reset of usage passes, and a new expected failure covers the allowance | Not weakened. The first body is unchanged |
+| The digest of `fedpace-4` | That policy is not released. The released policies' digests are unchanged |
+| `conftest.py` fixes the BLAS and NumPy kernels | Not weakened: it selects the BLAS kernels on which three seeded tests had failed. The bit-exactness test still covers the CPU's own |
+| `test_tutorial.py` follows the new tutorial | Another program, with stricter checks of the roll-out. It no longer runs on one node, nor compares the replayed updates with the fleet's count, since this fleet never ends. Checks 1 and 7 do both |
+| Check 12 accepts the reasons `forbidden` and `precondition_failed` | Not weakened. It requires an excluded device, or too few devices for a whole interval |
+| Checks 10, 28, 29 and 38, and the sequences of `unusable_voters` | Stricter, as [above](#the-harness-of-release-040-against-that-of-c518c5e). Each of the six earlier mutants of check 38 has a counterpart |

@@ -45,6 +45,15 @@ async def wait_for_start_or_refusal(cluster):
     return (await cluster.read_status("node1")).is_running
 
 
+async def test_old_disks_of_an_idle_cluster_do_not_start_while_the_current_voters_answer(cluster):
+    """The three logs can be equal, so only the other nodes' rosters show that they are old."""
+    for name in ("node1", "node2"):
+        cluster.save_running_disk(name)
+    await replace_all_voters(cluster)
+    cluster.start_nodes(*NAMES)
+    await assert_no_member_starts(cluster, NAMES, "to be invited")
+
+
 async def test_old_disks_from_different_times_wait_for_a_spare_node(cluster):
     for name in ("node1", "node2"):
         cluster.save_running_disk(name)
