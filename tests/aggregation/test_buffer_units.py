@@ -50,6 +50,7 @@ def train_parameters(seed, policy, role=None, unit=1.0):
     [PolicySpec("fedbuff"), PolicySpec("fedpace-4", {"divergence_guard": False}), DEFAULT_POLICY],
 )
 @pytest.mark.parametrize("seed", range(4))
+@pytest.mark.filterwarnings("error::RuntimeWarning")  # An overflowing sum differs between CPUs.
 def test_buffer_does_not_change_how_the_parameters_learn(seed, policy):
     expected = train_parameters(seed, policy)
     for role in ("parameter", "constant", "statistic", "variance"):

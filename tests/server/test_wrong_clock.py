@@ -36,8 +36,10 @@ def set_clock_lead(tmp_path, lead_days, *, is_measured=False):
 
 def start_with_clock_ahead(cluster, tmp_path, lead_days=40, *, is_measured=False):
     """With `is_measured`, the kernel's clock has advanced too, as after real downtime."""
+    # Only once: a starting node could import sitecustomize.py while it is being rewritten.
+    environment = set_clock_lead(tmp_path, lead_days, is_measured=is_measured)
     for name in cluster.connection.node_urls:
-        cluster.start_node(name, set_clock_lead(tmp_path, lead_days, is_measured=is_measured))
+        cluster.start_node(name, environment)
     cluster.wait_until_ready()
 
 

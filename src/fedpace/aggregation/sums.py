@@ -72,8 +72,7 @@ class FixedPointWeights:
 
 def quantize_weights(weights: Float64Array, norms: Float64Array) -> FixedPointWeights:
     """Return the fixed-point form of finite `weights` for updates with the logged `norms`."""
-    exponents = np.frexp(norms)[1].astype(np.int64)
-    update_shifts = np.minimum(VALUE_BITS - exponents, _MAX_FLOAT32_EXPONENT)
+    update_shifts = _compute_update_shifts(norms)
     # An all-zero update must not set the scale for the others.
     scaled = np.where(norms > 0, np.ldexp(weights, -update_shifts), 0.0)
     magnitudes = np.abs(scaled)
@@ -83,6 +82,10 @@ def quantize_weights(weights: Float64Array, norms: Float64Array) -> FixedPointWe
     ).astype(np.int64)
     integers = np.rint(np.ldexp(scaled, sum_shifts[:, None])).astype(np.int64)
     return FixedPointWeights(update_shifts, integers, sum_shifts)
+
+
+def _compute_update_shifts(norms: Float64Array) -> IntegerArray:
+    return np.minimum(VALUE_BITS - np.frexp(norms)[1].astype(np.int64), _MAX_FLOAT32_EXPONENT)
 
 
 def quantize_by_role(
@@ -108,14 +111,16 @@ def quantize_by_role(
         result = replace(quantize_weights(weights, parameter_norms), added_row_count=index + 1)
     if len(schema.parameter_shapes) == len(schema.tensors):
         return result
+    # A version of only probes has no sum of the statistics, but their columns must not overflow.
+    buffers = BufferScaling.from_schema(schema, _compute_update_shifts(statistic_norms))
     if statistic_weights is None:
-        return replace(result, buffers=BufferScaling.from_schema(schema, result.update_shifts))
+        return replace(result, buffers=buffers)
     last = quantize_weights(statistic_weights[None], statistic_norms)
     return replace(
         result,
         integers=np.vstack([result.integers, last.integers]),
         sum_shifts=np.append(result.sum_shifts, last.sum_shifts),
-        buffers=BufferScaling.from_schema(schema, last.update_shifts),
+        buffers=buffers,
     )
 
 

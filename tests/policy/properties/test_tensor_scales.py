@@ -73,8 +73,12 @@ def test_rollback_freezes_values_whose_only_update_it_undoes():
     task.masks = ~is_frozen[None]
     fleet.roll_back(entry)
     restored = fleet.read_checkpoint().training
-    fleet.run_ticks(200)
-    is_changed = fleet.read_checkpoint().training != restored
+    for _ in range(200):
+        fleet.run_ticks(1)
+        is_different = fleet.read_checkpoint().training != restored
+        assert not is_different[is_frozen].any()
+        if fleet.state.get_current_entry().probe is None:  # A probe can offer the served weights.
+            is_changed = is_different
     np.testing.assert_array_equal(is_changed, ~is_frozen)
 
 
