@@ -1,11 +1,14 @@
 """A regional outage and its burst on a running installation, whose faults you inject.
 
     python -m benchmarks.remote_outage record INSTALLATION OUTPUT
+    fedpace export INSTALLATION OUTPUT/export && fedpace verify OUTPUT/export
     python -m benchmarks.remote_outage check OUTPUT
 
 The installation must be new, with `init --parameter-count` and the SETTINGS of `cluster_outage`.
 The outage lasts until the Unix time that you write to OUTPUT/burst-time. Each device of the region
 then opens a new connection and uploads the job that it began before the outage.
+
+With several load machines, write the same time on each, and copy their histories into one OUTPUT.
 """
 
 import asyncio
@@ -166,13 +169,16 @@ def record_outage(
     device_count: int = 20_000,
     region_count: int = 15_000,
     process_count: int = 8,
+    machine_index: int = 0,
+    machine_count: int = 1,
 ) -> None:
-    """Record every upload, its final receipt and the served losses, and export the ledger."""
+    """Record every upload, its final receipt and the served losses. Devices are totals."""
     output_directory.mkdir(parents=True)
     connection, pipes = load_connection(directory), []
     for index in range(process_count):
         pipe, child_pipe = multiprocessing.Pipe()
-        indexes = range(index, device_count, process_count)
+        first_index = machine_index * process_count + index
+        indexes = range(first_index, device_count, machine_count * process_count)
         arguments = child_pipe, directory, indexes, device_count, region_count
         multiprocessing.Process(target=_serve_shard, args=arguments, daemon=True).start()
         child_pipe.close()
@@ -207,17 +213,16 @@ def record_outage(
     train_until("return", True, lambda _, state: not state["census"]["absence"])
     train_until("return", True, lambda *_: True)
     history = {"burst_time": burst_time, "shards": call_shards(DeviceShard.collect_history)}
-    (output_directory / "history.json").write_text(json.dumps(history))
+    (output_directory / f"history-{machine_index}.json").write_text(json.dumps(history))
     print(round(time.time()), "the receipts are recorded", flush=True)
-    installation.run_command("export", directory, output_directory / "export")
-    print(installation.verify_history(output_directory / "export"))
 
 
 @app.command("check")
 def check_outage(output_directory: Path) -> None:
     """Print the figures, and fail if an upload was lost or the served loss rose."""
-    history = json.loads((output_directory / "history.json").read_text())
-    shards, rows = history["shards"], defaultdict(list)
+    histories = [json.loads(path.read_text()) for path in output_directory.glob("history-*.json")]
+    [burst_time] = {history["burst_time"] for history in histories}
+    shards, rows = [shard for item in histories for shard in item["shards"]], defaultdict(list)
     for line in (output_directory / "export" / "updates.jsonl").read_text().splitlines():
         row = json.loads(line)
         rows[row["device_id"], row["base_version"]].append(row)
@@ -244,7 +249,7 @@ def check_outage(output_directory: Path) -> None:
     if (peak_ratio := compute_peak_ratio("served_losses")) > MAX_LOSS_RATIO:
         violations.append(f"the served loss rose by {peak_ratio=}, above {MAX_LOSS_RATIO=}")
     burst = [upload for upload in acknowledged if upload["phase"] == "burst"]
-    seconds = [upload["end"] - history["burst_time"] for upload in burst]
+    seconds = [upload["end"] - burst_time for upload in burst]
     report = {
         "acknowledged_count": len(acknowledged),
         "refusal_counts": Counter(item["refusal"] for item in uploads if "refusal" in item),

@@ -138,3 +138,12 @@ In the three completed runs with a power loss, every acknowledged update was app
 ### Not covered in this round
 
 Two failure domains, a lost disk of a current voter, clock jumps, an upgrade from 0.3.0, signed models in the C client, and everything after `af5fa81d`.
+
+## Third round: channels, the burst and the whole outage
+
+The local scenarios of checks 38 to 44 have no delay between nodes, and their nodes share the clients' cores. That leaves four questions.
+
+1. Do channels, exclusion, the audit, signatures and metrics hold in three sites through power losses, partitions, a destroyed voter and a cold start? This needs six nodes and a recorder.
+2. How long does the burst of 15,000 uploads take on three machines of eight cores, when etcd's leader is killed in it and the load machines are not saturated? Is anything lost, and does the served loss rise?
+3. Do 1,000 processes with 120,000 devices get through Woodmere's whole outage at the policy's own job rate, and does the history replay? They need about 35 GiB, and more cores than one machine has beside the nodes.
+4. What is the p99 at 400 cycles/s on three machines of four cores with one down, without and with packet loss?
