@@ -12,6 +12,7 @@ With several load machines, write the same time on each, and copy their historie
 """
 
 import asyncio
+import itertools
 import json
 import multiprocessing
 import time
@@ -51,10 +52,12 @@ class DeviceShard:
         optimum, shift = np.random.default_rng(0).standard_normal((2, size))
         self._optima = np.float32(0.3 * optimum + np.outer([_REGION_DISTANCE, 0], shift))
 
-    async def run_pass(self, includes_region):
+    async def run_pass(self, includes_region, jobs_per_second):
         """Run one job on each online device, and return the served versions so far."""
+        due_times = itertools.count(time.monotonic(), 1 / jobs_per_second)
 
         async def run_job(index):
+            await asyncio.sleep(next(due_times) - time.monotonic())
             if job := await self._start_job(index):
                 await self._upload_job(self._session, "steady", *job)
 
@@ -171,8 +174,9 @@ def record_outage(
     process_count: int = 8,
     machine_index: int = 0,
     machine_count: int = 1,
+    jobs_per_second: float = 600,
 ) -> None:
-    """Record every upload, its final receipt and the served losses. Devices are totals."""
+    """Record every upload, its final receipt and the served losses. Counts and rates are totals."""
     output_directory.mkdir(parents=True)
     connection, pipes = load_connection(directory), []
     for index in range(process_count):
@@ -191,8 +195,9 @@ def record_outage(
 
     def train_until(phase, includes_region, is_done):
         deadline = time.monotonic() + _PHASE_TIMEOUT_SECONDS
+        rate = jobs_per_second / (machine_count * process_count)
         while time.monotonic() < deadline:
-            served = set().union(*call_shards(DeviceShard.run_pass, includes_region))
+            served = set().union(*call_shards(DeviceShard.run_pass, includes_region, rate))
             state = installation.fetch_json(connection, "admin/metadata")
             keys = "version", "inference_version", "publisher"
             absence = state["census"]["absence"]
