@@ -5,12 +5,14 @@
     python -m tests.faults.external check-logs faults.csv node[123].log
 
 The installation must be new. SIGUSR1 ends the load early. Evaluations are checked if the nodes have
-evaluation.hook=tests.faults.injection.evaluation_hook:score_model.
+evaluation.hook=tests.faults.injection.evaluation_hook:score_model. With --administrators, they need
+the settings of the scenario `administration.nodes`.
 
 Each line of faults.csv is `kind,node indexes,start,end[,damaged files]`, with indexes from 0 and
 Unix times. Spaces separate the items of a list. A partition's kind contains "partition", and an
-"archive_outage" lists every node. A node may report a corrupt copy only in the damaged files of its
-faults. Give one log per node, in the order of the indexes.
+"archive_outage" lists every node. The kinds "lose_voter" and "lose_domain" add their guarantees. A
+node may report a corrupt copy only in the damaged files of its faults. Give one log per node, in
+the order of the indexes.
 """
 
 import argparse
@@ -26,11 +28,13 @@ from pathlib import Path
 import msgspec
 
 from fedpace.deployment.connection import load_connection
-from tests.faults.checks.evidence import Evidence
+from tests.faults.checks.evidence import VOTER_LOSS_KIND, Evidence
+from tests.faults.checks.redundancy import DOMAIN_LOSS_KIND
 from tests.faults.collection import collect_evidence, read_settings, record_load, run_operator
 from tests.faults.history import Event, Run, load_history, write_run
+from tests.faults.injection.administrators import read_audit_entries, run_administrators
 from tests.faults.injection.evaluation_hook import HOOK_SETTINGS
-from tests.faults.injection.operator import Changes, Operator
+from tests.faults.injection.operator import Changes, Operator, run_fedpace
 from tests.faults.node_logs import find_log_errors
 from tests.faults.recording.devices import Workload
 from tests.faults.report import create_report, format_report
@@ -39,6 +43,7 @@ from tests.faults.scenario import (
     ARCHIVE_OUTAGE_GUARANTEE,
     COMMON_GUARANTEES,
     DEADLINE_MARGIN_SECONDS,
+    DOMAIN_GUARANTEE,
     EVALUATION_GUARANTEE,
     GATE_GUARANTEE,
     LIBRARY_GUARANTEE,
@@ -46,13 +51,29 @@ from tests.faults.scenario import (
     PARTITION_GUARANTEE,
     RESUMPTION_GUARANTEE,
     RETIREMENT_GUARANTEE,
+    VOTER_GUARANTEE,
 )
+from tests.faults.suite import SCENARIOS
+
+_ADMINISTERED = SCENARIOS["administration.nodes"]
+# A fault whose kind contains the key adds the guarantee.
+_FAULT_GUARANTEES = {
+    "partition": PARTITION_GUARANTEE,
+    "archive_outage": ARCHIVE_OUTAGE_GUARANTEE,
+    DOMAIN_LOSS_KIND: DOMAIN_GUARANTEE,
+    VOTER_LOSS_KIND: VOTER_GUARANTEE,
+}
+# A status asks every node, and waits 3.5 s for one that is silent.
+_STATUS_TIMEOUT_SECONDS = 5.0
 
 
 def record_run(arguments: argparse.Namespace) -> int:
     installation, directory = arguments.installation, arguments.directory
+    connection = load_connection(installation)
+    has_operator = arguments.operator and not arguments.administrators
     run = Run(
-        node_count=len(load_connection(installation).urls),
+        node_count=len(connection.urls),
+        failure_domains=arguments.failure_domains,
         initial_max_staleness=0,
         resolution_deadline_seconds=DEADLINE_MARGIN_SECONDS,
         guarantees=[*COMMON_GUARANTEES, RESUMPTION_GUARANTEE],
@@ -69,8 +90,14 @@ def record_run(arguments: argparse.Namespace) -> int:
             f"a stall of resolution_deadline_seconds={run.resolution_deadline_seconds} could not "
             f"show in --seconds={arguments.seconds}; pass --maximum-interval-seconds"
         )
-    if arguments.operator:
+    if has_operator:
         run.guarantees += [*OPERATOR_GUARANTEES, RETIREMENT_GUARANTEE]
+    if arguments.administrators:
+        run.guarantees = sorted(
+            {*run.guarantees, *_ADMINISTERED.guarantees} - {PARTITION_GUARANTEE}
+        )
+        run.model_name = connection.model_name
+        run.model_key = run_fedpace("model", "key", installation).strip()
     if f"evaluation.hook={settings['evaluation']['hook']}" in HOOK_SETTINGS:
         run.guarantees.append(EVALUATION_GUARANTEE)
     if settings["retention"]["archive_url"]:
@@ -78,12 +105,13 @@ def record_run(arguments: argparse.Namespace) -> int:
     if arguments.library_fraction:
         run.guarantees.append(LIBRARY_GUARANTEE)
     directory.mkdir(parents=True)
-    workload = Workload(
+    workload = msgspec.structs.replace(
+        _ADMINISTERED.workloads[0] if arguments.administrators else Workload(),
         sessions_per_second=arguments.sessions_per_second / arguments.processes,
         device_count=arguments.device_count // arguments.processes,
         timeout_seconds=arguments.timeout_seconds,
         tls_curve="",
-        follows_credentials=True,
+        follows_credentials=not arguments.administrators,
         library_fraction=arguments.library_fraction,
         validator_fraction=arguments.validator_fraction,
     )
@@ -103,15 +131,21 @@ def record_run(arguments: argparse.Namespace) -> int:
     with contextlib.ExitStack() as stack:
         stack.enter_context(record_load(directory, installation, run, workloads, seed))
         print("the load has started", flush=True)
-        if arguments.operator:
+        operator = Operator(installation, run, seed, _STATUS_TIMEOUT_SECONDS)
+        if arguments.administrators:
+            tasks = _ADMINISTERED.administrator_tasks
+            stack.enter_context(run_administrators(operator, run, tasks, seed))
+        if has_operator:
             changes = Changes(
                 low_bounds=arguments.low_bounds,
                 high_bounds=arguments.high_bounds,
                 policies=arguments.policies,
                 retires_keys=True,
             )
-            stack.enter_context(run_operator(Operator(installation, run, seed), changes))
+            stack.enter_context(run_operator(operator, changes))
         stop.wait(arguments.seconds)
+    if arguments.administrators:
+        run.audit_entries = read_audit_entries(installation)
     collect_evidence(directory, installation, run, replay_count=1)
     write_run(directory, run)
     return 0
@@ -141,10 +175,9 @@ def check_run(arguments: argparse.Namespace) -> int:
         if not run.load_start < event.start < event.end < run.load_end:
             run.errors.append(f"a fault lies outside the recorded load: {event}")
         run.events.append(event)
-    if any("partition" in event.kind for event in run.events):
-        run.guarantees.append(PARTITION_GUARANTEE)
-    if any(event.kind == "archive_outage" for event in run.events):
-        run.guarantees.append(ARCHIVE_OUTAGE_GUARANTEE)
+    for kind, guarantee in _FAULT_GUARANTEES.items():
+        if any(kind in event.kind for event in run.events):
+            run.guarantees.append(guarantee)
     report = create_report(arguments.directory.name, Evidence(history))
     (arguments.directory / "report.json").write_bytes(msgspec.json.encode(report))
     print(format_report(report))
@@ -179,6 +212,10 @@ def main() -> int:
     record.add_argument("--processes", type=int, default=2)
     record.add_argument("--seed", type=int, default=1)
     record.add_argument("--operator", action=argparse.BooleanOptionalAction, default=True)
+    record.add_argument(
+        "--administrators", action="store_true", help="instead of the operator, for checks 38 to 44"
+    )
+    record.add_argument("--failure-domains", nargs="+", default=[], help="one for each node")
     for option in ("low_bounds", "high_bounds"):
         record.add_argument(
             f"--{option.replace('_', '-')}",
