@@ -147,3 +147,54 @@ The local scenarios of checks 38 to 44 have no delay between nodes, and their no
 2. How long does the burst of 15,000 uploads take on three machines of eight cores, when etcd's leader is killed in it and the load machines are not saturated? Is anything lost, and does the served loss rise?
 3. Do 1,000 processes with 120,000 devices get through Woodmere's whole outage at the policy's own job rate, and does the history replay? They need about 35 GiB, and more cores than one machine has beside the nodes.
 4. What is the p99 at 400 cycles/s on three machines of four cores with one down, without and with packet loss?
+
+The machines were like those above. Their steal time was mostly under 15%, but reached 60% on one. Each result is one run.
+
+### The first history
+
+Six nodes of three cores ran `d2946b54` in the domains a, b, c, a, b, c, 80 ms apart. `tests.faults.external record --administrators` sent 150 sessions/s for 12 minutes, and its five administrators ran over 500 commands. **Guarantees 5, 12, 16 and 26 failed.** All 84,057 acknowledged updates were resolved, 672 versions replayed, and 1 to 4, 6 to 11, 13 to 15, 18 to 20, 28 to 30 and 37 to 44 held. No log had a traceback, a secret or a report of corruption.
+
+| Fault | Longest time without any acknowledgement | Without a version |
+|---|---|---|
+| Power loss of each site, 12 s | At most 1.5 s | 3.6 s |
+| Sites a and b cut off in turn, 20 s | At most 1.5 s | 7.9 s at most, with the next row |
+| Site c cut off, 20 s | **30.3 s** | |
+| Site a cut off one way, 20 s | **21.9 s** | **22.1 s** |
+| Power loss of all nodes, started after 3 s | 13.4 s | 10.9 s |
+| The publisher, a voter, destroyed; three voters again within 34 s | 2.1 s | 3.5 s |
+| Power loss of the other five | 13.5 s | 13.5 s |
+
+Both stalls had one cause. Site b's voter was removed a second before its partition ended, one invitation timed out, and a second node of site a got the vote. For 158 s, with every node running, two voters shared a site. The [planner now waits](voter-membership.md) for a site that has just returned.
+
+### Woodmere's whole outage
+
+`benchmarks.remote_fleet` spread the 1,000 processes of `fedpace fleet` over five machines of eight cores, because one has only 32 GiB. Six nodes of four cores ran `d2946b54`; three would have done, but the disk space needed was unknown. Unlike in [earlier runs](process-fleet.md#the-whole-outage), the policy set the job rate, and the data cap was scaled.
+
+```sh
+fedpace init site --hosts ... --scenario woodmere --set maximum_interval_seconds=120 \
+  --set validation.report_timeout_seconds=30 --set validation.max_reports_per_hour=90000 \
+  --set validation.maximum_interval_seconds=720 --set policy.options.admitted_delay_seconds=180 \
+  --set scheduling.monthly_data_cap_bytes=1500000000 --set scheduling.inference_interval_seconds=2880
+python -m benchmarks.remote_fleet $INDEX 5 $T site --scenario woodmere --processes 1000 \
+  --time-scale 30 --set duration_seconds=34200 --json --yes
+```
+
+| 120,000 devices, 9.5 fleet hours in 19 minutes, no fault | |
+|---|---|
+| Acknowledged updates | 144,581 of 55,177 devices; all applied, none lost or altered |
+| Check-ins; validation reports; retries | 672,287; 48,650; 6,624 |
+| Versions that another machine replayed | 1,137 of 1,137, in 57 s |
+| Served loss | 0.536 to 0.0022, and no rise in 115 samples |
+| Longest lag of a device; private memory per process | 3.1 s; 25 MiB |
+
+The burst had only about 1,700 uploads, up to 838 versions stale, because the policy admits about 13% of the check-ins. The machines would have allowed a higher time scale.
+
+### The burst
+
+Three nodes and six load machines had eight cores each, and etcd's leader was killed and stayed down.
+
+The first attempt of `benchmarks.remote_outage` was stopped before the outage: six machines sent over 2,000 updates/s, which would have filled the disks in two minutes. It now sends 600 jobs/s.
+
+In the second (`d2946b54`, killed after 2 s), all 147,657 acknowledged updates had one outcome, and 768 versions replayed. The served loss rose by 4.4%, with a version that was accepted just after the outage began, while the training loss rose 7.3 times. No later version was served in the 430 after the return. The burst's 15,496 uploads had a p50 of 7.9 s and a p99 of 12.7 s, and the Python client saturated the load machines for 3 s.
+
+**148 of those uploads took 62 s.** Their sockets had sent a ClientHello and received nothing, and the node no longer had them. It had refused them by a close with unread input, which sends a single RST, while its network dropped packets. The client waited for its idle timeout, since the node passed its probes. A refusal now sends a FIN, which is retransmitted.
