@@ -103,6 +103,8 @@ def _apply_other_record(state: LedgerState, record: Record) -> bool:
             | records.EvaluationRecord()
         ):
             return get_rules(state.metadata).apply_gate_record(state, record)
+        case records.JobBatchRecord():
+            return sum(_apply_other_record(state, job) for job in record.jobs) > 0
         case _:
             return _apply_metadata_record(state.metadata, record)
     return True

@@ -565,6 +565,12 @@ class JobRecord(_Record, frozen=True, tag="job"):
     can_validate: bool
 
 
+class JobBatchRecord(_Record, frozen=True, tag="jobs"):
+    """The jobs of one append, applied in order. It is valid if any is. From format 4 on."""
+
+    jobs: list[JobRecord]
+
+
 class ValidationReportRecord(_Record, frozen=True, tag="validation_report", omit_defaults=True):
     """The losses of a trial's two versions on one device's validation rows."""
 
@@ -744,6 +750,7 @@ Record = (
     | ValidationRequestRecord
     | ValidationReportRecord
     | JobRecord
+    | JobBatchRecord
     | RefusalRecord
     | PresenceRecord
     | SealRecord

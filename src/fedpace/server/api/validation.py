@@ -1,6 +1,5 @@
 """Logs the gate's requests and the validation reports. `fedpace.serving` makes every decision."""
 
-import asyncio
 from collections.abc import Mapping, Sequence, Set
 from contextlib import suppress
 
@@ -27,6 +26,8 @@ from fedpace.transport.http.messages import parse_integer, shorten_text
 
 # Until a request is applied, every other check-in of a burst would append one too.
 _MAX_CONCURRENT_REQUESTS = 16
+# Jobs share appends. This bounds the time that every node needs to apply one.
+_MAX_CONCURRENT_JOBS = 64
 
 
 class ValidationReport(msgspec.Struct, frozen=True):
@@ -73,7 +74,7 @@ def _parse_loss(name: str, headers: Mapping[str, str]) -> float:
 class ValidationService:
     def __init__(self, replica: Replica) -> None:
         self._replica = replica
-        self._request_count = 0
+        self._request_count = self._job_count = 0
 
     def should_ask_device(
         self, device_id: str, cohort: str, features: Set[messages.Feature]
@@ -95,11 +96,11 @@ class ValidationService:
         if not self.should_ask_device(device_id, cohort, features):
             return None
         if request := stage_trials.build_request(replica.state, device_id, features, now_seconds):
-            await self._commit_requests([request])
+            await self._commit_request(request)
             if membership.can_validate_for_gate(replica.state, device_id):
                 return stage_trials.find_comparison(replica.state.metadata, request)
             return None
-        await self._commit_requests([ValidationRequestRecord(now_seconds, device_id, cohort)])
+        await self._commit_request(ValidationRequestRecord(now_seconds, device_id, cohort))
         if not membership.can_validate_for_gate(replica.state, device_id):  # It has just moved.
             return None
         return replica.state.gate.find_requested_trial(device_id, now_seconds)
@@ -116,25 +117,23 @@ class ValidationService:
 
     async def log_jobs(self, records: Sequence[JobRecord]) -> None:
         """Call it before the devices get their answers, so that no update precedes its record."""
-        if records := records[: max(0, _MAX_CONCURRENT_REQUESTS - self._request_count)]:
-            await self._commit_requests(records)
+        if not (records := records[: _MAX_CONCURRENT_JOBS - self._job_count]):
+            return
+        self._job_count += len(records)
+        try:
+            with suppress(FedpaceError):  # A check-in is valid without its record.
+                await self._replica.commit_jobs(records)
+        finally:
+            self._job_count -= len(records)
 
-    async def _commit_requests(
-        self, records: Sequence[JobRecord | ValidationRequestRecord | StageRequestRecord]
-    ) -> None:
+    async def _commit_request(self, record: ValidationRequestRecord | StageRequestRecord) -> None:
         """A check-in is valid without its record. A request that is logged late expires."""
-
-        async def commit_record(
-            record: JobRecord | ValidationRequestRecord | StageRequestRecord,
-        ) -> None:
+        self._request_count += 1
+        try:
             with suppress(FedpaceError):
                 await self._replica.commit_record(record)
-
-        self._request_count += len(records)
-        try:
-            await asyncio.gather(*map(commit_record, records))
         finally:
-            self._request_count -= len(records)
+            self._request_count -= 1
 
     async def accept_report(self, report: ValidationReport) -> validation.ValidationReceipt:
         replica = self._replica

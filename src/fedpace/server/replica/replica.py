@@ -6,7 +6,7 @@ import random
 import secrets
 import sys
 import time
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 from contextlib import aclosing, suppress
 from dataclasses import dataclass
 from functools import partial
@@ -67,6 +67,11 @@ class _SegmentCommit:
     is_fully_accepted: bool = False
 
 
+# None is a barrier. An append that starts later is a barrier too, so one operation on the log
+# serves a whole batch.
+_Operation = _SegmentCommit | tuple[records.JobRecord, ...] | None
+
+
 class Replica:
     """Implements `LedgerView`. Call `load_state`, then keep `run` running."""
 
@@ -100,15 +105,13 @@ class Replica:
         # added. None stands for an invalid copy.
         self._commit_results: dict[bytes, list[int | None]] = {}
         self._changed, self._answered = asyncio.Event(), asyncio.Event()
-        # None is a barrier. An append that starts later is a barrier too, so one operation on the
-        # log serves a whole batch.
         self._latency_floor = LatencyFloor()
         self._operations = self._create_batcher(is_delegated=False)
         # Separate, so that a failed delegate delays no barrier.
         self._delegated_operations = self._create_batcher(is_delegated=True)
         self.delegation: Delegation | None = None  # Set in a cluster, before the node serves.
 
-    def _create_batcher(self, *, is_delegated: bool) -> Batcher[_SegmentCommit | None]:
+    def _create_batcher(self, *, is_delegated: bool) -> Batcher[_Operation]:
         return Batcher(
             partial(self._run_operation, is_delegated=True)
             if is_delegated
@@ -232,6 +235,10 @@ class Replica:
             raise type(commit.error)(*commit.error.args)
         return commit.is_fully_accepted
 
+    async def commit_jobs(self, jobs: Sequence[records.JobRecord]) -> None:
+        """Append `jobs` in the next operation on the log. Some or all of them may be ignored."""
+        await self._operations.submit(tuple(jobs))
+
     async def run_read_barrier(self) -> None:
         # An embedded node gave every earlier answer itself, from this state.
         if self.is_embedded:
@@ -306,7 +313,7 @@ class Replica:
             return 1.0
         return max(sum(not item.is_voter for item in members.values()) / _PROBING_NODE_COUNT, 1.0)
 
-    async def _time_operation(self, batch: list[_SegmentCommit | None]) -> None:
+    async def _time_operation(self, batch: list[_Operation]) -> None:
         start_time, answer_count = time.monotonic(), self._answer_count
         await self._run_operation(batch, is_delegated=False)
         if self._answer_count != answer_count and not self.is_embedded:
@@ -316,13 +323,11 @@ class Replica:
                 _MAX_DISTANT_OPERATIONS if is_distant else _MAX_CONCURRENT_OPERATIONS
             )
 
-    async def _run_operation(
-        self, batch: list[_SegmentCommit | None], *, is_delegated: bool
-    ) -> None:
+    async def _run_operation(self, batch: list[_Operation], *, is_delegated: bool) -> None:
         state, commits = self.state, dict[records.Extent, _SegmentCommit]()
         incarnation = self.incarnation
         closed_number = state.closed_file_numbers.get(self.node_name, 0)
-        for commit in filter(None, batch):
+        for commit in (item for item in batch if isinstance(item, _SegmentCommit)):
             extent = commit.segment[0]
             # Such a segment would void the whole record.
             if commit.incarnation != incarnation or extent.file_number < closed_number:
@@ -349,13 +354,23 @@ class Replica:
 
         segments, now = [commit.segment for commit in commits.values()], self.clock.get_time()
         batch_records = build_segment_records(self.node_name, incarnation, now, segments)
-        errors = await asyncio.gather(*map(commit_segments, batch_records))
+        appends = list(map(commit_segments, batch_records))
+        if jobs := [job for item in batch if isinstance(item, tuple) for job in item]:
+            appends.append(self._append_jobs(jobs))
+        errors = await asyncio.gather(*appends)
         if None in errors or len(commits) == len(batch):
             return
         # A full log refuses appends, but still runs barriers.
         if errors and errors[0] is not None and not isinstance(errors[0], NoSpaceError):
             raise errors[0]
         await self._run_barrier()
+
+    async def _append_jobs(self, jobs: list[records.JobRecord]) -> FedpaceError | None:
+        try:
+            await self.commit_record(records.JobBatchRecord(jobs))
+        except FedpaceError as error:
+            return error.with_traceback(None)
+        return None
 
     async def _run_barrier(self) -> None:
         try:
