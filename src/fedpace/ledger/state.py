@@ -301,6 +301,11 @@ class LedgerState:
     def find_device(self, device_id: str) -> Device | None:
         return self.devices.find_device(compute_device_key(device_id))
 
+    def find_base_version(self, device_id: str) -> int:
+        """Return that of the device's last accepted update, or -1. It builds no `Device`."""
+        _, row = self.devices.find_row(compute_device_key(device_id))
+        return -1 if row is None else int(row[3])
+
     def find_labels(self, device_id: str) -> LabelSet:
         """Return the device's labels, each as `name=value`."""
         set_index, _ = self.labels.find_row(compute_device_key(device_id))

@@ -1,7 +1,6 @@
 """A per-device request limit. It never looks at addresses, since fleets sit behind gateways."""
 
 import time
-from collections import Counter
 
 from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.server.config import Limits
@@ -14,12 +13,12 @@ class RateLimiter:
         self._max_count = limits.device_request_burst
         self._window_seconds = limits.device_request_burst / limits.device_requests_per_second
         self._window_end = 0.0
-        self._counts: Counter[str] = Counter()
+        self._counts: dict[str, int] = {}
 
     def try_request(self, device_id: str) -> bool:
         """Count the request, and return whether it is within the limit."""
         if (now := time.monotonic()) >= self._window_end:
-            self._window_end, self._counts = now + self._window_seconds, Counter()
+            self._window_end, self._counts = now + self._window_seconds, {}
         count = self._counts[device_id] = self._counts.get(device_id, 0) + 1
         return count <= self._max_count
 

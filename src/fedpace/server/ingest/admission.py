@@ -11,7 +11,6 @@ from fedpace.errors import FedpaceError
 from fedpace.extents.store import ExtentStore
 from fedpace.history.seal_reader import SealReader
 from fedpace.ledger.check_in import compute_pause_wait
-from fedpace.ledger.devices import Device
 from fedpace.ledger.records import UpdateHeader
 from fedpace.ledger.state import LedgerState
 from fedpace.protocol.admin_messages import RecentRefusal
@@ -71,7 +70,7 @@ class Admission:
         if (
             upload.start == upload.stop
             or not self._replica.has_quorum
-            or _check_admission(state, state.find_device(upload.device_id), upload)
+            or _check_admission(state, upload)
         ):
             return False
         self._check_capacity()
@@ -148,11 +147,11 @@ class Admission:
         The caller must have passed a read barrier.
         """
         state = self._replica.state
-        device = state.find_device(upload.device_id)
-        if (reason := _check_admission(state, device, upload)) is None:
+        if (reason := _check_admission(state, upload)) is None:
             return None
         row = None
         if reason in (Reason.TOO_STALE, Reason.SUPERSEDED):
+            device = state.find_device(upload.device_id)
             row = await find_update(state, self._seal_reader, device, upload.base_version)
         version = state.version
         if row is None:
@@ -184,13 +183,11 @@ class Admission:
             )
 
 
-def _check_admission(
-    state: LedgerState, device: Device | None, upload: UploadRequest
-) -> Reason | None:
+def _check_admission(state: LedgerState, upload: UploadRequest) -> Reason | None:
     entry = state.versions.get(upload.base_version)
     if entry is not None and entry.training.digest != upload.base_digest:
         return Reason.UNKNOWN_BASE
-    return state.check_admission(device, upload.base_version)
+    return state.check_base_version(state.find_base_version(upload.device_id), upload.base_version)
 
 
 def _describe_refusal(state: LedgerState, upload: UploadRequest, reason: Reason) -> str:

@@ -51,12 +51,17 @@ def is_sampled(census: Census, keys: Integers | int) -> Mask:
     return np.equal(keys & ((1 << census.level) - 1), 0)
 
 
+def is_key_sampled(census: Census, key: int) -> bool:
+    """As `is_sampled`, without NumPy's microseconds on every check-in."""
+    return not key & ((1 << census.level) - 1)
+
+
 def find_row(census: Census, key: int) -> np.void | None:
-    if key & ((1 << census.level) - 1):
+    if not is_key_sampled(census, key):
         return None
     rows = get_rows(census)
-    index = bisect.bisect_left(rows["key"], key)
-    return rows[index] if index < len(rows) and rows["key"][index] == key else None
+    index = bisect.bisect_left(keys := rows["key"], key)
+    return rows[index] if index < len(rows) and keys[index] == key else None
 
 
 def find_last_indexes(census: Census, keys: Integers) -> Integers:
@@ -68,7 +73,7 @@ def find_last_indexes(census: Census, keys: Integers) -> Integers:
 def needs_profile(census: Census, key: int, cohort: str, can_validate: bool) -> bool:
     """Return whether `record_profile` would change the panel."""
     if (row := find_row(census, key)) is None:
-        return bool(is_sampled(census, key))
+        return is_key_sampled(census, key)
     has_trait = bool(row["traits"] & Trait.VALIDATES.value)
     return has_trait != can_validate or bool(row["cohort"] != _get_cohort_index(census, cohort))
 
@@ -77,9 +82,10 @@ def record_profile(
     census: Census, key: int, cohort: str, can_validate: bool, now_seconds: float
 ) -> None:
     """Store what a device declares at check-in."""
-    _add_devices(census, np.array([key]), now_seconds)
     if (row := find_row(census, key)) is None:
-        return
+        _add_device(census, key, now_seconds)
+        if (row := find_row(census, key)) is None:
+            return
     row["cohort"] = _get_cohort_index(census, cohort)
     if row["cohort"] == len(census.cohorts):
         census.cohorts.append(cohort)
@@ -171,6 +177,17 @@ def normalize_rows(integers: NDArray[np.int8] | NDArray[np.int16]) -> Float64Arr
     """Return unit vectors along the last axis. A vector of zeros stays as it is."""
     squares = np.square(integers, dtype=np.int64).sum(axis=-1, keepdims=True)
     return np.asarray(integers / np.sqrt(np.maximum(squares, 1)))
+
+
+def _add_device(census: Census, key: int, now_seconds: float) -> None:
+    """As `_add_devices` for one unknown key. Every node runs it for each job of a new device."""
+    if not is_key_sampled(census, key) or len(rows := get_rows(census)) >= MAX_PANEL_COUNT:
+        _add_devices(census, np.array([key]), now_seconds)
+        return
+    added = np.zeros(1, PANEL_DTYPE)
+    added["key"], added["seen_seconds"] = key, now_seconds
+    offset, data = bisect.bisect_left(rows["key"], key) * rows.itemsize, memoryview(census.rows)
+    census.rows = bytearray().join([data[:offset], added.tobytes(), data[offset:]])
 
 
 def _add_devices(census: Census, keys: Integers, now_seconds: float) -> None:
