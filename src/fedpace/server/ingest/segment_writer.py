@@ -27,7 +27,7 @@ from fedpace.runtime.failpoints import reach_failpoint
 from fedpace.server.ingest.calls import COMMIT_SEGMENT, DELEGATE_SEGMENT, StoredSegment
 from fedpace.server.ingest.throttle import CommitThrottle
 from fedpace.server.ingest.upload_request import UploadRequest, validate_payload
-from fedpace.server.replica.batching import BURST_COUNT, Batcher, compute_batch_interval
+from fedpace.server.replica.batching import BURST_COUNT, Batcher, LoadInterval, compute_batch_interval
 from fedpace.server.replica.view import ViewReader
 from fedpace.transport.channel import Channel
 
@@ -43,9 +43,8 @@ _VALIDATION_THREAD_COUNT = 2
 # A worker has no idle core for a thread, which only keeps a large model from blocking its loop.
 _WORKER_INLINE_BYTES = _SEGMENT_BYTES
 # Each segment costs three fsyncs, and every worker writes its own. A busy worker waits longer, for
-# larger segments: so long for each upload of its last one, within the range.
-_WORKER_SECONDS_PER_UPLOAD = 0.0025
-_WORKER_INTERVAL_RANGE = (0.01, 0.03)
+# larger segments: the longest at this many uploads per second.
+_WORKER_INTERVAL_RANGE, _BUSY_WORKER_RATE = (0.01, 0.04), 200.0
 
 
 @dataclass(slots=True)
@@ -71,7 +70,8 @@ class SegmentWriter:
         max_payload_length = get_max_payload_length(schema)
         self._threads = ThreadPoolExecutor(_VALIDATION_THREAD_COUNT, "validation")
         self._inline_bytes = _WORKER_INLINE_BYTES if is_in_worker else _INLINE_BYTES
-        self._is_in_worker, self._last_upload_count = is_in_worker, 0
+        self._is_in_worker = is_in_worker
+        self._load_interval = LoadInterval(_WORKER_INTERVAL_RANGE[1], _BUSY_WORKER_RATE)
         self._throttle = CommitThrottle(reader.shared)
         self._batcher = Batcher(
             self._write_segment,
@@ -108,11 +108,11 @@ class SegmentWriter:
         seconds = compute_batch_interval(len(self._reader.view.members))
         if not self._is_in_worker:
             return seconds
-        lower, upper = _WORKER_INTERVAL_RANGE
-        return max(seconds, lower, min(self._last_upload_count * _WORKER_SECONDS_PER_UPLOAD, upper))
+        load_seconds = self._load_interval.compute_seconds(time.monotonic())
+        return max(seconds, _WORKER_INTERVAL_RANGE[0], load_seconds)
 
     async def _write_segment(self, uploads: list[_Upload]) -> None:
-        self._last_upload_count = len(uploads)
+        self._load_interval.add_uploads(len(uploads), time.monotonic())
         view = await self._reader.read_view()
         arguments = uploads, view.max_update_norm
         if sum(len(upload.payload) for upload in uploads) <= self._inline_bytes:

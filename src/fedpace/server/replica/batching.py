@@ -19,11 +19,33 @@ _MINIMUM_INTERVAL_SECONDS = 0.008
 # A node below its share of that rate starts this many batches without waiting for the interval.
 BURST_COUNT = 4
 _FLOOR_DOUBLING_SECONDS = 60.0
+_RATE_WINDOW_SECONDS = 0.5
 
 
 def compute_batch_interval(node_count: int) -> float:
     """Return the least mean time between a node's operations on the log."""
     return max(_INTERVAL_SECONDS_PER_NODE * node_count, _MINIMUM_INTERVAL_SECONDS)
+
+
+class LoadInterval:
+    """An interval between batches that grows with the recent rate of uploads.
+
+    A busy process saves each batch's fixed cost, and one with little load adds no latency.
+    """
+
+    def __init__(self, max_seconds: float, max_rate: float) -> None:
+        """The interval reaches `max_seconds` at `max_rate` uploads per second."""
+        self._max_seconds, self._max_rate = max_seconds, max_rate
+        self._rate = self._time = 0.0
+
+    def add_uploads(self, count: int, now: float) -> None:
+        self._rate, self._time = self._compute_rate(now) + count / _RATE_WINDOW_SECONDS, now
+
+    def compute_seconds(self, now: float) -> float:
+        return self._max_seconds * min(self._compute_rate(now) / self._max_rate, 1.0)
+
+    def _compute_rate(self, now: float) -> float:
+        return self._rate * math.exp((self._time - now) / _RATE_WINDOW_SECONDS)
 
 
 class LatencyFloor:

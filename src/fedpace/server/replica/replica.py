@@ -35,6 +35,7 @@ from fedpace.server.replica.batching import (
     BURST_COUNT,
     Batcher,
     LatencyFloor,
+    LoadInterval,
     compute_batch_interval,
 )
 from fedpace.server.replica.clock import LedgerClock
@@ -47,6 +48,9 @@ _APPLY_TIMEOUT_SECONDS = 5.0
 # With more, batches would not grow on a busy node. Between sites that wait is idle time.
 _MAX_CONCURRENT_OPERATIONS, _MAX_DISTANT_OPERATIONS = 2, 6
 _DISTANT_OPERATION_SECONDS = 0.03
+# An operation costs three nodes and etcd about 6 ms of CPU time, whatever its size. So a node with
+# this many uploads per second waits this long between two.
+_BUSY_NODE_RATE, _BUSY_INTERVAL_SECONDS = 800.0, 0.03
 # A node that has had no answer from the ledger for the interval asks, and after the timeout counts
 # as cut off. The timeout is longer than an election.
 _PROBE_INTERVAL_SECONDS, _PROBE_TIMEOUT_SECONDS = 0.5, 2.0
@@ -106,6 +110,7 @@ class Replica:
         self._commit_results: dict[bytes, list[int | None]] = {}
         self._changed, self._answered = asyncio.Event(), asyncio.Event()
         self._latency_floor = LatencyFloor()
+        self._load_interval = LoadInterval(_BUSY_INTERVAL_SECONDS, _BUSY_NODE_RATE)
         self._operations = self._create_batcher(is_delegated=False)
         # Separate, so that a failed delegate delays no barrier.
         self._delegated_operations = self._create_batcher(is_delegated=True)
@@ -120,9 +125,13 @@ class Replica:
             max_concurrent_batches=(
                 _MAX_DISTANT_OPERATIONS if is_delegated else _MAX_CONCURRENT_OPERATIONS
             ),
-            get_interval_seconds=lambda: compute_batch_interval(len(self.state.members)),
+            get_interval_seconds=self._compute_interval_seconds,
             burst_count=BURST_COUNT,
         )
+
+    def _compute_interval_seconds(self) -> float:
+        load_seconds = self._load_interval.compute_seconds(time.monotonic())
+        return max(compute_batch_interval(len(self.state.members)), load_seconds)
 
     def get_unsealed_records(self) -> EncodedRecords:
         return list(self._unsealed_records)
@@ -230,6 +239,7 @@ class Replica:
         With `is_delegated`, only this node needs to have fsynced the segment so far.
         """
         operations = self._delegated_operations if is_delegated else self._operations
+        self._load_interval.add_uploads(len(segment[1]), time.monotonic())
         await operations.submit(commit := _SegmentCommit(incarnation, segment))
         if commit.error is not None:
             raise type(commit.error)(*commit.error.args)
