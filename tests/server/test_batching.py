@@ -2,7 +2,7 @@ import asyncio
 
 import pytest
 
-from fedpace.server.replica.batching import Batcher, LatencyFloor
+from fedpace.server.replica.batching import Batcher, LatencyFloor, LoadInterval
 
 
 def test_latency_floor_follows_a_lasting_delay_but_not_a_busy_minute():
@@ -37,3 +37,13 @@ async def test_idle_batcher_starts_only_its_burst_without_the_interval(burst_cou
     assert batches == [[index] for index in range(burst_count)]
     assert not batcher.is_idle()
     task.cancel()
+
+
+def test_load_interval_follows_the_rate_of_uploads():
+    interval = LoadInterval(max_seconds=0.04, max_rate=200)
+    assert interval.compute_seconds(now=1000) == 0
+    for start, rate, expected_seconds in [(1000, 50, 0.01), (1010, 900, 0.04), (1020, 100, 0.02)]:
+        for index in range(10 * rate):
+            interval.add_uploads(1, start + index / rate)
+        assert interval.compute_seconds(start + 10) == pytest.approx(expected_seconds, rel=0.05)
+    assert interval.compute_seconds(now=1035) < 1e-5

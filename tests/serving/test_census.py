@@ -197,3 +197,12 @@ def test_reporters_do_not_represent_the_fleet_while_a_region_has_none():
     assert not list_verdicts(fleet, 24)[24:].any()
     fleet.has_loss = has_loss
     assert list_verdicts(fleet, 4)[-1]
+
+
+def test_profile_enters_a_device_as_an_arrival_does():
+    keys = np.random.default_rng(0).integers(-(2**63), 2**63, MAX_PANEL_COUNT + 500)
+    census, expected = Census(), Census()
+    for index, key in enumerate(keys.tolist()):
+        panel.record_profile(census, key, "", False, float(index))
+        panel._add_devices(expected, np.array([key]), float(index))
+    assert (census.level, census.rows) == (1, expected.rows)

@@ -1,5 +1,13 @@
 """The census on real nodes."""
 
+import asyncio
+
+from fedpace.extents.config import StorageConfig
+from fedpace.ledger.records import JobBatchRecord, JobRecord, decode_record
+from fedpace.server.api.validation import ValidationService
+from fedpace.serving.census import panel
+from tests.support.extent_cluster import ExtentCluster
+from tests.support.maintained_cluster import MaintainedCluster
 from tests.support.raw_device import (
     IMMEDIATE_PUBLICATION,
     RawDevice,
@@ -24,3 +32,31 @@ def test_node_logs_the_check_in_of_a_waiting_panel_device(start_cluster):
     assert get_contact_count() == 1
     assert device.check_in()["action"] == "wait"
     wait_until(lambda: get_contact_count() == 2)
+
+
+async def test_concurrent_jobs_and_barriers_share_one_append(tmp_path, monkeypatch):
+    stores = ExtentCluster(tmp_path, 3, StorageConfig(reserved_disk_bytes=0))
+    for name in stores.members:
+        await stores.start_node(name)
+    await (cluster := MaintainedCluster(stores)).start()
+    replica, appended_records = cluster.get_replica(), []
+    service, append_record = ValidationService(replica), replica.log.append_record
+
+    async def observe_append(data):
+        appended_records.append(decode_record(data))
+        return await append_record(data)
+
+    try:
+        monkeypatch.setattr(replica.log, "append_record", observe_append)
+        jobs = [service.build_job_record(f"meter-{index}", {}, set()) for index in range(40)]
+        batches = [jobs[start : start + 4] for start in range(0, 40, 4)]
+        await asyncio.gather(*map(service.log_jobs, batches), replica.run_read_barrier())
+        job_records = [
+            item for item in appended_records if isinstance(item, JobRecord | JobBatchRecord)
+        ]
+        assert job_records == [JobBatchRecord(jobs)]
+        assert len(panel.get_rows(cluster.metadata.census)) == 40
+        assert not await replica.commit_record(JobBatchRecord(jobs))  # A repeated append.
+    finally:
+        await cluster.close()
+        await stores.close()
