@@ -18,6 +18,7 @@ from fedpace.model.encoding import ByteBuffer
 from fedpace.runtime.handler_errors import report_handler_error
 from fedpace.transport.peer_connection import MAX_NAME_BYTES, Message, receive_message, send_message
 from fedpace.transport.peer_identity import InstallationIdentity, check_node_name
+from fedpace.transport.retransmission import lower_retransmission_timeout
 from fedpace.transport.socket_stream import SocketStream
 from fedpace.transport.stream_server import StreamServer, create_listener, open_tls_stream
 from fedpace.transport.tls import ReloadingContext, TlsFiles
@@ -61,7 +62,9 @@ class PeerServer:
         self._handlers[name] = handler
 
     async def start(self) -> None:
-        self._create_server().start_accepting(create_listener(self._host, self._port, "peer_port"))
+        listener = create_listener(self._host, self._port, "peer_port")
+        lower_retransmission_timeout(listener)
+        self._create_server().start_accepting(listener)
 
     def receive_replica_connections(self, unix_socket: socket.socket) -> None:
         """Instead of `start`: serve the connections that `pass_replica_connection` passes."""

@@ -5,6 +5,7 @@ The gateway writes bytes as base64 and 64-bit integers as strings, and omits def
 
 import asyncio
 import functools
+import socket
 import ssl
 from collections import Counter
 from collections.abc import AsyncGenerator
@@ -17,6 +18,7 @@ from yarl import URL
 from fedpace.errors import UnavailableError
 from fedpace.ledger.records import Member
 from fedpace.transport.resolver import NodeResolver
+from fedpace.transport.retransmission import lower_retransmission_timeout
 from fedpace.transport.tls import ReloadingContext, TlsFiles
 
 Request = dict[str, Any]
@@ -107,6 +109,11 @@ def decode_response(data: bytes, response_type: type[Response]) -> Response:
         return msgspec.json.decode(data, type=response_type, strict=False)
     except msgspec.DecodeError as error:
         raise UnavailableError(f"etcd sent an unexpected response: {error}") from error
+
+
+def _create_socket(address_info: aiohttp.AddrInfoType) -> socket.socket:
+    lower_retransmission_timeout(stream_socket := socket.socket(*address_info[:3]))
+    return stream_socket
 
 
 class Gateway:
@@ -211,6 +218,7 @@ class Gateway:
                     limit=0,
                     keepalive_timeout=_KEEPALIVE_SECONDS,
                     resolver=NodeResolver(),
+                    socket_factory=_create_socket,
                 ),
                 timeout=aiohttp.ClientTimeout(),
                 cookie_jar=aiohttp.DummyCookieJar(),

@@ -27,7 +27,12 @@ from fedpace.runtime.failpoints import reach_failpoint
 from fedpace.server.ingest.calls import COMMIT_SEGMENT, DELEGATE_SEGMENT, StoredSegment
 from fedpace.server.ingest.throttle import CommitThrottle
 from fedpace.server.ingest.upload_request import UploadRequest, validate_payload
-from fedpace.server.replica.batching import BURST_COUNT, Batcher, LoadInterval, compute_batch_interval
+from fedpace.server.replica.batching import (
+    BURST_COUNT,
+    Batcher,
+    LoadInterval,
+    compute_batch_interval,
+)
 from fedpace.server.replica.view import ViewReader
 from fedpace.transport.channel import Channel
 

@@ -1,0 +1,18 @@
+#!/bin/sh
+# Usage, as root on each voter after each boot: peer-routes.sh HOST...
+# Adds a route to each other node with a minimum TCP retransmission timeout of 20 ms instead of 200.
+# fedpace sets that on its own sockets from Linux 6.15 on, but etcd has no such option.
+# Each route copies the current next hop, so run it again if that changes. Devices are unaffected.
+set -eu
+
+for host in "$@"; do
+    addresses=$(getent ahosts "$host" | awk '{print $1}' | sort -u)
+    [ -n "$addresses" ] || { echo "error: host=$host has no address" >&2; exit 1; }
+    for address in $addresses; do
+        route=$(ip -oneline route get "$address")
+        case $route in local\ *) continue ;; esac
+        next_hop=$(echo "$route" | grep -oE ' (via( inet6?)?|dev|src) [^ ]+')
+        # shellcheck disable=SC2086
+        ip route replace "$address" $next_hop rto_min 20ms
+    done
+done
