@@ -5,7 +5,9 @@ as the server under test.
 """
 
 import asyncio
+import random
 import ssl
+import sys
 from collections.abc import Callable, Sequence
 from dataclasses import dataclass, field
 from typing import Any, cast
@@ -19,6 +21,9 @@ BodyConsumer = Callable[[bytes], object]
 _MAX_IDLE_SECONDS = 10.0
 # One full TLS record of a constrained device.
 _PACED_CHUNK_BYTES = 8192
+# A pool's further connections over loopback come from many addresses, as a fleet's do. Once half
+# the ports of one address are in use, Linux scans them all for each `connect`.
+_MAX_ONE_SOURCE_COUNT = 500
 
 
 @dataclass(slots=True)
@@ -48,6 +53,7 @@ class HttpConnection(asyncio.Protocol):
         self._loop = asyncio.get_running_loop()
         self._future: asyncio.Future[Response] | None = None
         self._consume_body: BodyConsumer | None = None
+        self._early_data = b""
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
@@ -56,7 +62,10 @@ class HttpConnection(asyncio.Protocol):
         self._fail(ConnectionResetError(f"the server closed the connection: {error}"))
 
     def data_received(self, data: bytes) -> None:
-        self._parser.feed_data(data)
+        if self._future is None:  # An overloaded server refuses a connection before its request.
+            self._early_data += data
+        else:
+            self._parser.feed_data(data)
 
     def close(self) -> None:
         self.is_reusable = False
@@ -75,7 +84,10 @@ class HttpConnection(asyncio.Protocol):
         self._response = Response(was_body_sent=not request.body)
         self._future = self._loop.create_future()
         head_bytes = (head + "\r\n").encode()
-        if request.expects_continue:
+        if self._early_data or not self.is_reusable:
+            self._parser.feed_data(self._early_data)
+            self._fail(ConnectionResetError("the server closed the connection before the request"))
+        elif request.expects_continue:
             self._transport.write(head_bytes)
         else:
             self._send_body([head_bytes])
@@ -165,7 +177,8 @@ class ConnectionPool:
         parts = urlsplit(url)
         self._host, self._port = parts.hostname or "", parts.port or 0
         self._ssl_context = ssl_context if parts.scheme == "https" else None
-        self.active_count = 0
+        self.active_count = self._connecting_count = 0
+        self._is_loopback = sys.platform == "linux" and self._host == "127.0.0.1"
         self._idle_connections: list[HttpConnection] = []
         self._loop = asyncio.get_running_loop()
 
@@ -211,10 +224,17 @@ class ConnectionPool:
         self, timeout_seconds: float, resumption: TlsResumption | None
     ) -> HttpConnection:
         context: Any = self._ssl_context and (resumption or self._ssl_context)
-        async with asyncio.timeout(timeout_seconds):
-            transport, connection = await self._loop.create_connection(
-                HttpConnection, self._host, self._port, ssl=context
-            )
+        source = None
+        if self._is_loopback and self._connecting_count + self.active_count > _MAX_ONE_SOURCE_COUNT:
+            source = f"127.0.1.{random.randint(1, 254)}", 0
+        self._connecting_count += 1
+        try:
+            async with asyncio.timeout(timeout_seconds):
+                transport, connection = await self._loop.create_connection(
+                    HttpConnection, self._host, self._port, ssl=context, local_addr=source
+                )
+        finally:
+            self._connecting_count -= 1
         if resumption is not None:
             resumption.store_session(transport)
         return connection
