@@ -42,7 +42,7 @@ async def test_idle_batcher_starts_only_its_burst_without_the_interval(burst_cou
 def test_load_interval_follows_the_rate_of_uploads():
     interval = LoadInterval(max_seconds=0.04, max_rate=200)
     assert interval.compute_seconds(now=1000) == 0
-    for start, rate, expected_seconds in [(1000, 50, 0.01), (1010, 900, 0.04), (1020, 100, 0.02)]:
+    for start, rate, expected_seconds in [(1000, 50, 0.0025), (1010, 900, 0.04), (1020, 100, 0.01)]:
         for index in range(10 * rate):
             interval.add_uploads(1, start + index / rate)
         assert interval.compute_seconds(start + 10) == pytest.approx(expected_seconds, rel=0.05)

@@ -28,7 +28,7 @@ def compute_batch_interval(node_count: int) -> float:
 
 
 class LoadInterval:
-    """An interval between batches that grows with the recent rate of uploads.
+    """An interval between batches that grows with the square of the recent rate of uploads.
 
     A busy process saves each batch's fixed cost, and one with little load adds no latency.
     """
@@ -42,7 +42,7 @@ class LoadInterval:
         self._rate, self._time = self._compute_rate(now) + count / _RATE_WINDOW_SECONDS, now
 
     def compute_seconds(self, now: float) -> float:
-        return self._max_seconds * min(self._compute_rate(now) / self._max_rate, 1.0)
+        return self._max_seconds * min(self._compute_rate(now) / self._max_rate, 1.0) ** 2
 
     def _compute_rate(self, now: float) -> float:
         return self._rate * math.exp((self._time - now) / _RATE_WINDOW_SECONDS)
