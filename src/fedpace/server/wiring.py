@@ -31,6 +31,7 @@ from fedpace.server.publication.missing_segments import MissingSegments
 from fedpace.server.publication.promoter import Promoter
 from fedpace.server.publication.publisher import Publisher
 from fedpace.server.publication.sealer import Sealer
+from fedpace.server.publication.step_process import StepProcess
 from fedpace.server.publication.sum_process import SumProcesses
 from fedpace.server.publication.summation import Summation
 from fedpace.server.publication.upgrader import Upgrader
@@ -142,15 +143,16 @@ def start_services(
     versions = VersionCatalog(replica, store, seal_reader)
     monitor = HeartbeatMonitor(replica, storage.peer_client, store)
     missing = MissingSegments(replica, store)
+    start_child = front_end.fork_server.start_process if front_end.fork_server else start_process
     sum_process = SumProcesses(
-        directory.files_directory,
-        schema,
-        front_end.fork_server.start_process if front_end.fork_server else start_process,
-        max(front_end.worker_count, 1),
+        directory.files_directory, schema, start_child, max(front_end.worker_count, 1)
     )
     stack.callback(sum_process.close)
+    step_process = StepProcess(start_child)
+    stack.callback(step_process.close)
     summation = Summation(replica, store, monitor, missing, sum_process, storage.peer_client)
-    leadership = Leadership(replica, monitor, Publisher(replica, store, summation, missing))
+    publisher = Publisher(replica, store, summation, missing, step_process)
+    leadership = Leadership(replica, monitor, publisher)
     slowness = None
     if storage.peer_server is not None and storage.peer_client is not None:
         summation.register_handler(storage.peer_server)

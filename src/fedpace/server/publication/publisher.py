@@ -26,6 +26,7 @@ from fedpace.ledger.updates import Outcome
 from fedpace.runtime.failpoints import reach_failpoint
 from fedpace.server.publication.cancellation import run_while
 from fedpace.server.publication.missing_segments import MissingSegments
+from fedpace.server.publication.step_process import StepProcess
 from fedpace.server.publication.summation import Summation
 from fedpace.server.replica.replica import Replica
 
@@ -42,8 +43,14 @@ class _Step(NamedTuple):
 
 class Publisher:
     def __init__(
-        self, replica: Replica, store: ExtentStore, summation: Summation, missing: MissingSegments
+        self,
+        replica: Replica,
+        store: ExtentStore,
+        summation: Summation,
+        missing: MissingSegments,
+        step_process: StepProcess | None = None,
     ) -> None:
+        self._step_process = step_process or StepProcess()
         self._replica, self._store, self._summation = replica, store, summation
         self._last_published: tuple[VersionEntry, Checkpoint] | None = None
         # Kept after a failed commit, so that a retry writes no second checkpoint.
@@ -169,12 +176,12 @@ class Publisher:
             if not np.any(selection.outcomes == Outcome.APPLIED):
                 return skip_step(selection, parent)
             try:
-                plan = await asyncio.to_thread(plan_step, selection, parent)
+                plan = await self._step_process.run_function(selection, plan_step, selection, parent)
                 start_time = time.monotonic()
                 totals, unreadable_sequences = await self._summation.compute_totals(plan)
                 self._sum_seconds = time.monotonic() - start_time
                 if not unreadable_sequences:
-                    return await asyncio.to_thread(finish_step, plan, totals)
+                    return await self._step_process.run_function(selection, finish_step, plan, totals)
             except StepFailedError as error:
                 _logger.error("step failed", version=selection.parent.version, cause=str(error))
                 return skip_step(selection, parent)
