@@ -33,11 +33,14 @@ from fedpace.server.workers.calls import CheckInRequest
 from fedpace.transport.http.messages import parse_integer
 
 _JSON_ENCODER = msgspec.json.Encoder()
+_MAX_CACHED_REPLY_COUNT = 256
 
 
 class CheckInService:
     def __init__(self, services: Services, validation: ValidationService) -> None:
         self._services, self._replica, self._validation = services, services.replica, validation
+        self._reply_sequence = -1
+        self._replies: dict[tuple[frozenset[Feature], float, bool, bool, bool], bytes] = {}
 
     async def answer_request(
         self, device_id: str, subject: str, headers: Mapping[str, str]
@@ -78,8 +81,10 @@ class CheckInService:
         state, bodies = self._replica.state, list[bytes | None]()
         jobs, has_canary = [], state.metadata.channels.release is not None
         has_rollback = has_missed_rollback(state.metadata, 0)  # Otherwise no header need be parsed.
-        # Nothing awaits in the loop, so equal arguments give equal replies.
-        encoded_replies: dict[tuple[frozenset[Feature], float, bool, bool, bool], bytes] = {}
+        # Only a record changes the state, so until the next one equal arguments give equal replies.
+        if state.sequence != self._reply_sequence or len(self._replies) > _MAX_CACHED_REPLY_COUNT:
+            self._reply_sequence, self._replies = state.sequence, {}
+        encoded_replies = self._replies
         for request in requests:
             features = parse_features(request.headers.get(FEATURES_HEADER))
             if not self._can_answer_at_once(request, features):
