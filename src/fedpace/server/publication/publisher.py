@@ -176,12 +176,16 @@ class Publisher:
             if not np.any(selection.outcomes == Outcome.APPLIED):
                 return skip_step(selection, parent)
             try:
-                plan = await self._step_process.run_function(selection, plan_step, selection, parent)
+                plan = await self._step_process.run_function(
+                    selection, plan_step, selection, parent
+                )
                 start_time = time.monotonic()
                 totals, unreadable_sequences = await self._summation.compute_totals(plan)
                 self._sum_seconds = time.monotonic() - start_time
                 if not unreadable_sequences:
-                    return await self._step_process.run_function(selection, finish_step, plan, totals)
+                    return await self._step_process.run_function(
+                        selection, finish_step, plan, totals
+                    )
             except StepFailedError as error:
                 _logger.error("step failed", version=selection.parent.version, cause=str(error))
                 return skip_step(selection, parent)
