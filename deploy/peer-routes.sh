@@ -1,5 +1,5 @@
 #!/bin/sh
-# Usage, as root on each voter after each boot: peer-routes.sh HOST...
+# Usage, as root on each node after each boot: peer-routes.sh HOST...
 # Adds a route to each other node with a minimum TCP retransmission timeout of 20 ms instead of 200.
 # fedpace sets that on its own sockets from Linux 6.15 on, but etcd has no such option.
 # Each route copies the current next hop, so run it again if that changes. Devices are unaffected.
