@@ -139,7 +139,8 @@ class Fleet:
         """Have one version apply two first updates that differ only in staleness: guarantee 9."""
         known_versions: list[int] = []
         while True:
-            if (version := await self._check_in(f"{self._name}-0")) is None:
+            # Any one version can lack a compact form, so guarantee 30 gets the downloads of each.
+            if (version := await self._check_in(f"{self._name}-0", ("compact",))) is None:
                 await asyncio.sleep(0.2)
                 continue
             known_versions = sorted({*known_versions, version})[-2:]
