@@ -4,6 +4,7 @@ Each function patches the running process, and takes one number. The screening c
 variant such as scale_delays=0.05. An oracle changes only the policy's run, not the baseline's.
 """
 
+import heapq
 from dataclasses import replace
 
 import numpy as np
@@ -21,6 +22,24 @@ def scale_delays(ratio: float) -> None:
         jobs = jobs.copy()
         jobs["start"] = jobs["end"] - ratio * (jobs["end"] - jobs["start"])
         initialize(replica, task, jobs, *arguments)
+
+    Replica.__init__ = initialize_replica
+
+
+def select_fast_devices(share: float) -> None:
+    """Give up to `share` of the jobs to devices whose last job took under two minutes."""
+    initialize, generator = Replica.__init__, np.random.default_rng(0)
+
+    def initialize_replica(replica, task, jobs, *arguments):
+        jobs, check_ins = np.sort(jobs, order="start"), []
+        for job in jobs:
+            if check_ins and check_ins[0][0] < job["start"] and generator.random() < share:
+                _, job["device"], job["class"], seconds = heapq.heappop(check_ins)
+                job["end"] = job["start"] + seconds * generator.lognormal(0, 0.2)
+            if (seconds := job["end"] - job["start"]) < 120:
+                next_seconds = job["end"] + 300 * 12 ** generator.random()
+                heapq.heappush(check_ins, (next_seconds, job["device"], job["class"], seconds))
+        initialize(replica, task, np.sort(jobs, order="end"), *arguments)
 
     Replica.__init__ = initialize_replica
 

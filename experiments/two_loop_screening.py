@@ -56,7 +56,8 @@ def apply_variant(variant: str) -> None:
             getattr(two_loop_levers, name)(float(value))
 
 
-def score_variant(case: Case, seed: int, variant: str) -> float:
+def load_baseline(case: Case, seed: int) -> tuple[np.ndarray, float]:
+    """Return the tuned baseline's losses, and the loss that it holds from hour 6 on."""
     options, bound = complete_options(read_trials(case)[0]["options"])
     stream = generate_losses(case, seed, FedBuff(**options), bound)
     baseline = load_cached_array(
@@ -64,8 +65,12 @@ def score_variant(case: Case, seed: int, variant: str) -> float:
         repr((options, bound)).encode(),
         lambda: np.array(list(islice(stream, 1 + 8 * _SAMPLES_PER_HOUR))),
     )
+    return baseline, baseline[6 * _SAMPLES_PER_HOUR :].max()
+
+
+def score_variant(case: Case, seed: int, variant: str) -> float:
+    (baseline, target), losses = load_baseline(case, seed), []
     apply_variant(variant)
-    target, losses = baseline[6 * _SAMPLES_PER_HOUR :].max(), []
     max_index = int((4 if case.fleet == "all_slow" else 2.5) * _SAMPLES_PER_HOUR)
     for loss in islice(generate_losses(case, seed, TwoLoopPolicy(), 5000), 1 + max_index):
         losses.append(loss)

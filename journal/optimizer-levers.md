@@ -146,3 +146,85 @@ At 9b869ab2, the 14 cases gave 2.23 and 2.28. Only two differ: `forecaster-mostl
 ## Not built
 
 Selection of devices by speed, and local step counts. At 5% of the delay, which bounds what selection can give, the policy scored 1.7 on `residual`, 3.8 on `softmax` and 6.9 on `tokens`, against baselines with the whole delay. Selection cannot shorten the delay of data that only slow devices hold. A full multi-secant model was not built either, since the secant control variate gained nothing.
+
+## A second search
+
+It followed [the change for local Adam](local-adam.md). Scores are again of a float32 copy that was not kept, on seed 0, until the target or for three hours. The copy scored 2.38 on the 18 cases where the product had 2.33. **The goal of 4 is still missed.**
+
+### The roofline
+
+`experiments/one_pass_roofline.py` fits a model centrally, in 3,000 whitened steps, to the rows of the jobs that have arrived after 1.5 hours. A speed-up of 4 needs a ratio of at most 1. Each figure is the best of two or three settings, so it is no proven bound.
+
+| Loss over the baseline's six-hour loss | `keyword` | `residual` | `tokens` | `softmax` |
+|---|---|---|---|---|
+| The baseline at 1.5 hours | 2.37 | 1.40 | 1.23 | 1.11 |
+| One epoch | 0.67 | 0.71 | 0.96 | 1.01 |
+| Four epochs | 0.52 | 0.59 | 0.90 | 1.00 |
+
+The data allows no more than about 4 on `softmax`. The others are limited by the number of sequential steps, about 50, and by delay: at 5% of the delay, eight cases scored 7.3 instead of 2.4. The fit did not converge on `factorization`.
+
+### The one gain
+
+Old updates do more harm than was assumed. The discount now halves an update at a third of the model's age instead of half.
+
+| Horizon over the age | 0.8 | 0.5 | 0.35 | 0.25 |
+|---|---|---|---|---|
+| Seven cases | 1.92 | 2.74 | 3.18 | 3.08 |
+
+With a third, 15 cases went from 2.82 to 3.20, or by 8% without `forecaster-mostly_slow`. In the simulator on seed 1, the served speed-up of six cases, chosen for their gains, went from 2.10 to 2.70. Twelve small cases did not gain, so fleets below 2,048 devices keep half. So does a fleet behind a gateway: with a third, its group was served in time on 3 of 6 seeds instead of 5.
+
+With a third for every fleet, two seeded tests of the gate failed in some builds. They have no margin: `test_gain_of_a_majority_without_reported_losses_is_served` ends at 1.09 on average over 15 other seeds under either horizon, against a limit of 1.1, and `test_group_behind_a_periodic_gateway_is_learned[2]` fails on one seed of six under the old one. **The property tests have small fleets, so they do not cover the shorter horizon.**
+
+### What gave no gain
+
+Compare only within a row.
+
+| Change | Cases | Before | After |
+|---|---|---|---|
+| The correction times 1.5; times 0.8 | 7 | 2.64; 2.74 | 1.73; 2.88, and none beside the shorter horizon |
+| The correction orthogonalized by itself | 7 | 2.64 | 1.56 |
+| A secant control variate from the stored recent means, whole or half | 8 | 3.23 | 3.01, 3.18 |
+| The correction limited in each direction by its loop gain | 8 | 3.23 | 3.24 |
+| The slow devices' weight moved to the fastest of them | 8 | 3.23 | 3.36; a weight would rise with staleness |
+| A second momentum over 30% of the age | 7 | 2.64 | 2.55 |
+| More momentum where it agrees with the update | 8 | 3.23 | 3.18 |
+| A curvature gain per block | 8 | 3.23 | 3.16 |
+| A damping that grows with the age | 8 | 3.23 | 3.08 |
+| A decay in flat directions only | 7 | 2.64 | 2.55 |
+| Less orthogonalization as the noise share rises; seed 1 | 10 | 3.61 | 3.61 |
+| Each update over the root of its norm | 7 | 2.64 | 2.76; it biases against rare devices |
+| An extrapolated served average, two settings | 8 | 3.23 | 3.05, 3.00 |
+| The secant limit only on the signal; seed 1, in the product | 5 | 2.76 | 2.78 |
+| A quarter or half of the jobs for devices known to be fast (`select_fast_devices`) | 7 | 2.72 | 2.96, 2.67 |
+
+- **Selection** repeats the fast devices' rows. Most of its gain was on `forecaster`, and the baseline did not get it.
+- **The served model** has little to gain. An oracle fitted averages of five lengths, a scale per block, spectral shrinkage and a Newton step from the long mean update to validation rows. At two hours that lowered the loss by under 1% on four of eight cases, by 3 to 8% on three, and by 20% on `autoencoder`.
+- **The plain step is near a cliff if all devices are slow.** A multiplier from the effective update count took `autoencoder-all_slow` from 2.1 to 0.2.
+- 278 runs with 25 randomized constants showed no further effect that held in a direct run.
+
+Local step counts, a radius by hypergradient and a full Laplace estimator were not built, and no part was dropped.
+
+### Results in the simulator
+
+These are served models with validating devices, on seed 1. They include the changes to local Adam and to the gate. The geometric means of the first 14 cases are 2.41 and **2.75**; those of the last four are 2.13 and 2.81.
+
+| Case | Speed-up, hour 3 | Speed-up, hour 6 | Final loss | Worst class | Peak / earlier minimum |
+|---|---|---|---|---|---|
+| `keyword-correlated` | 2.14 | 1.90 | 0.86 | 0.68 | 1.00 |
+| `bearing-independent` | 4.00 | 3.15 | 0.98 | 1.03 | 1.00 |
+| `appliance-outage` | 10.00 | 8.57 | 0.79 | 0.82 | 1.00 |
+| `convolution-correlated` | 2.36 | 3.75 | 0.54 | 0.30 | 1.00 |
+| `convolution-all_slow` | 2.31 | 6.21 | 0.55 | 0.56 | 1.00 |
+| `autoencoder-correlated` | 3.75 | 4.14 | 0.39 | 0.17 | 1.00 |
+| `autoencoder-all_slow` | 1.41 | 2.05 | 0.24 | 0.18 | 1.00 |
+| `residual-independent` | 1.67 | 1.46 | 0.97 | 0.95 | 1.00 |
+| `residual-radio_window` | 1.76 | 1.71 | 0.95 | 0.82 | 1.00 |
+| `tokens-mostly_slow` | 2.50 | 2.73 | 0.97 | 0.96 | 1.00 |
+| `softmax-independent` | 1.82 | 1.74 | 1.00 | 0.99 | 1.00 |
+| `factorization-correlated` | 1.27 | 1.24 | 0.99 | 1.01 | 1.00 |
+| `forecaster-mostly_slow` | 2.50 | 2.86 | 0.92 | 0.94 | 1.00 |
+| `forecaster-correlated` | 2.11 | 3.31 | 0.56 | 0.41 | 1.00 |
+| `density-correlated` | 2.00 | 2.67 | 0.90 | 0.78 | 1.01 |
+| `clicks-independent` | 1.25 | 1.79 | 0.94 | 0.92 | 1.00 |
+| `gated-mostly_slow` | 3.00 | 3.26 | 0.68 | 0.75 | 1.00 |
+| `deep-radio_window` | 2.73 | 4.00 | 0.37 | 0.41 | 1.00 |

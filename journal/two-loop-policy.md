@@ -156,7 +156,7 @@ A fast loop learns from the newest updates, which come from fast devices. A slow
 |---|---|
 | Pace | A version needs 4 to 32 updates and an interval of √(q10 · q90) / 32, for those percentiles of the delay. Staleness thus does not grow with the upload rate. A burst of late updates does not change the pace |
 | Refusals | Once `max_staleness` has refused the uploads of 0.5% of the devices, the pace covers jobs of eight times `admitted_delay_seconds`, for a day by default |
-| Weight | The device's gap between jobs over the median gap, so that devices count equally. The discount is flat for ordinary delays, and falls steeply beyond half the age or twice `admitted_delay_seconds` |
+| Weight | The device's gap between jobs over the median gap, so that devices count equally. The discount is flat for ordinary delays, and falls steeply beyond half the age, a third in a large fleet, or twice `admitted_delay_seconds` |
 | Bursts | Old updates that arrive together count for almost nothing in the slow loop, unless such batches recur, as behind a gateway |
 | Clipping | At 11 times the median norm, falling to the median with the discount. An update above both four medians and half the weights' norm gets the weight 0 |
 | Fast loop | Updates and their base models are averaged with the weight exp(−their age / T). T balances lag against noise |
@@ -164,7 +164,7 @@ A fast loop learns from the newest updates, which come from fast devices. A slow
 | Step | It starts from the mean base model, so steps do not add up while their feedback is pending. It is whitened, orthogonalized and at most about a Newton step, with a radius of 9 · `learning_rate` · (lag / age)^¾ of each layer's scale, and momentum |
 | Plain step | A multiple of the mean update is added. It reaches distant optima, and is the only step for up to 8 devices |
 | Decay | Removes the growth that the steps' noise gives a layer |
-| Local Adam | If updates look like signs, the radius is up to nine times smaller |
+| Local Adam | If updates look like signs, the radius does not follow the growth of a layer, and that growth decays; see [its entry](local-adam.md) |
 | Structure | A value that no update has changed keeps its bits, and a frozen tensor does not affect the others. Tensors with equal values and updates stay equal |
 | Restart | If the gate's first trials show three times the served loss, training restarts with a smaller radius. After a worse candidate, it also restarts if the updates grow tenfold |
 | Inference weights | An average over 8% of the age |

@@ -12,6 +12,7 @@ from fedpace.policy.two_loop import (
     decay,
     kurtosis,
     layout,
+    plan,
     restart,
     step,
     storage,
@@ -221,6 +222,16 @@ def test_only_normalized_updates_get_smaller_steps():
     noise = draw_normal(5000)
     values = (kurtosis.advance_kurtosis(3, 0, item) for item in (np.sign(noise), noise, noise**3))
     assert_allclose(list(map(kurtosis.compute_step_share, values)), [1 / 3, 1, 1], rtol=0.05)
+
+
+@pytest.mark.parametrize(
+    ("device_count", "period_seconds", "expected"),
+    [(100, 0, 3000), (20_000, 0, 2000), (20_000, 1200, 2400), (20_000, 3600, 3000)],
+)
+def test_only_a_large_fleet_without_a_gateway_has_the_shorter_horizon(
+    device_count, period_seconds, expected
+):
+    assert plan.compute_horizon(6000, device_count, period_seconds) == pytest.approx(expected)
 
 
 def test_only_normalized_updates_count_as_signs():

@@ -16,8 +16,8 @@ from fedpace.policy.two_loop.progress import Progress, advance_age
 # These are the rows of the weights, of their sums, and of the sums of base models. Row SINGLE
 # selects one update, and the rows from SAMPLES on have random signs.
 FULL, RECENT, RECENT_CONTRAST, SLOW_CONTRAST, SINGLE, SAMPLES = range(6)
-# An update from the beginning of the model's age describes another model.
-_HORIZON_AGE_SHARE = 0.5
+# An update that is older than this share of the model's age describes another model.
+_HORIZON_AGE_SHARE, _LARGE_HORIZON_AGE_SHARE, _LARGE_DEVICE_COUNT = 1 / 2, 1 / 3, 2048
 # The age counts as at most this many lags, so that an old model can still follow a slow drift.
 _MAX_ROUND_COUNT = 1000.0
 _MAX_SAMPLE_COUNT, _UPDATES_PER_SAMPLE = 4, 32
@@ -70,7 +70,10 @@ def plan_version(
         usual=weighting.advance_weighting(state.usual, batch, is_current),
     )
     usual_seconds = 2 * max(options.admitted_delay_seconds, delays.slowest_seconds)
-    horizon = min(_HORIZON_AGE_SHARE * state.progress.age_seconds, usual_seconds)
+    horizon = compute_horizon(
+        state.progress.age_seconds, delays.device_count, state.full.period_seconds
+    )
+    horizon = min(horizon, usual_seconds)
     discount = weighting.compute_discount(timing.now - timing.base_times, horizon)
     late_discount = weighting.compute_discount(timing.now - timing.base_times, usual_seconds)
     participation = weighting.compute_participation(state.usual, batch, usual_seconds / 2)
@@ -107,6 +110,17 @@ def plan_version(
         scaling,
         clipping * late_discount,
     )
+
+
+def compute_horizon(age_seconds: float, device_count: int, period_seconds: float) -> float:
+    """Return the age at which an update has half its weight, while the model is young.
+
+    A large fleet has enough newer updates. A gateway that uploads every `period_seconds` has none.
+    """
+    horizon = _HORIZON_AGE_SHARE * age_seconds
+    if device_count < _LARGE_DEVICE_COUNT:
+        return horizon
+    return min(horizon, max(_LARGE_HORIZON_AGE_SHARE * age_seconds, 2 * period_seconds))
 
 
 def _compute_sample_weights(version_count: int, norms: Float64Array) -> Float64Array:
