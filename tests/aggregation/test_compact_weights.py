@@ -78,6 +78,11 @@ def test_exported_model_is_the_one_that_devices_validate(policy, seed, has_small
     assert (exported != initial).any()
 
 
+_EQUAL_NORMS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="updates of equal norms do not show the harm"
+)
+
+
 def publish_unequal_updates(sizes, update_scale, **options):
     """The updates of the first 8 of 24 values have `update_scale`. Return the new entry."""
     generator = np.random.default_rng(0)
@@ -152,8 +157,13 @@ def test_held_weights_keep_the_rounded_form_that_an_earlier_release_served(is_pa
     assert is_held[0] and not is_held[-1]
 
 
-@pytest.mark.parametrize("has_losses", [True, False])
-def test_first_weights_after_an_upgrade_are_no_worse_than_the_rounded_ones(has_losses):
+@pytest.mark.parametrize(
+    ("has_losses", "is_normalized"),
+    [(True, False), (False, False), pytest.param(False, True, marks=_EQUAL_NORMS)],
+)
+def test_first_weights_after_an_upgrade_are_no_worse_than_the_rounded_ones(
+    has_losses, is_normalized
+):
     schema = ModelSchema((TensorSpec("frozen", (16,)), TensorSpec("weight", (16,))))
     initial = np.random.default_rng(0).standard_normal(32).astype(np.float32)
     coordinator, stored = create_upgraded_coordinator(schema, initial)
@@ -165,6 +175,7 @@ def test_first_weights_after_an_upgrade_are_no_worse_than_the_rounded_ones(has_l
 
     for _ in range(60):
         errors = compute_errors(state.get_current_entry().training)
-        update = np.concatenate([np.zeros_like(errors), -0.1 * errors])
+        step = np.copysign(0.01, -errors) if is_normalized else -0.1 * errors
+        update = np.concatenate([np.zeros_like(errors), step])
         train_version(coordinator, update, float(errors @ errors) if has_losses else None)
         assert np.linalg.norm(compute_errors(state.inference)) < 0.01

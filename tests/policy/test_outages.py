@@ -62,6 +62,27 @@ def test_burst_of_late_updates_changes_neither_job_rate_nor_pace():
     assert_similar_paces(paces, [before] * len(paces))
 
 
+def test_buffer_shrinks_again_once_the_devices_of_a_burst_have_left():
+    driver = PolicyDriver("fedpace-4", np.ones(4), max_staleness=5000)
+    generator = np.random.default_rng(0)
+
+    def publish_versions(device_indexes, gap_seconds):
+        for indexes in device_indexes.reshape(-1, UPDATE_COUNT):
+            result = driver.apply_updates(
+                generator.normal(0, 0.01, (UPDATE_COUNT, 4)),
+                elapsed_seconds=INTERVAL_SECONDS,
+                device_index=indexes,
+                gap_seconds=gap_seconds,
+            )
+        return result.pace.buffer_size
+
+    # 512 devices upload in turn, each in every 32nd version.
+    usual_indexes, usual_seconds = np.tile(np.arange(512), 4), 32 * INTERVAL_SECONDS
+    assert publish_versions(usual_indexes, usual_seconds) == 8
+    assert publish_versions(np.arange(512, 4096), np.nan) == 32
+    assert publish_versions(usual_indexes, usual_seconds) == 12
+
+
 def test_late_updates_that_keep_arriving_set_the_pace():
     fleet = TimedFleet()
     before = fleet.publish_versions(1100)[-1]

@@ -6,7 +6,7 @@ import pytest
 from benchmarks.policy.suite.catalog import list_cases
 from benchmarks.validation import measure_protection
 from fedpace.simulation.scenario import Distribution, Drift, load_scenario
-from fedpace.simulation.tasks.interface import TrainingJob
+from fedpace.simulation.tasks.interface import LocalUpdate, TrainingJob
 from fedpace.simulation.virtual.engine import run_simulation
 from tests.policy.properties.fleets import HOUR, PLAIN_FEDBUFF, create_cohort, simulate_fleet
 from tests.policy.properties.quadratic_task import QuadraticTask
@@ -129,6 +129,24 @@ def test_batch_norm_model_is_protected_by_losses_in_training_mode():
     for minute in range(10, 360, 10):
         fleet.run_until(60 * minute)
         assert task.compute_inference_loss(fleet.read_served_weights()) <= limit
+
+
+@expect_failure("the signs of skewed gradients lead to their median, and no loss shows that")
+def test_signs_of_gradients_without_losses_do_not_make_a_pretrained_model_worse():
+    task = QuadraticTask(0, "nothing", distance=0.0)
+
+    def train_jobs(jobs):
+        """One step of a local Adam, toward targets with the mean `optimum` and a long tail."""
+        updates = []
+        for job in jobs:
+            offsets = np.random.default_rng(job.seed).exponential(0.1, task.schema.size) - 0.1
+            delta = 0.01 * np.sign(task.optimum + offsets - job.weights)
+            updates.append(LocalUpdate(np.float32(delta), 1, np.nan))
+        return updates
+
+    task.train = train_jobs
+    losses = simulate_fleet(task, 0, 3).get_losses()
+    assert losses.max() <= 1.05 * losses[0]
 
 
 @expect_failure("training losses cannot show overfitting")

@@ -17,6 +17,8 @@ from fedpace.policy.two_loop.options import Options
 from fedpace.policy.two_loop.weighting import compute_quantile
 
 _MIN_BUFFER_SIZE, _MAX_BUFFER_SIZE, _DEVICES_PER_UPDATE = 4, 32, 64
+# The active devices' count is noisy, so it limits the buffer only beyond this multiple.
+_ACTIVE_MARGIN, _MAX_ACTIVE_COUNT = 1.5, 2.0 * _MAX_BUFFER_SIZE * _DEVICES_PER_UPDATE
 _VERSIONS_PER_DELAY, _MAX_INTERVAL_RATIO = 32, 15
 # The staleness bound covers this multiple of the slowest delays.
 _DELAY_MARGIN = 3
@@ -46,6 +48,7 @@ class Delays(NamedTuple):
     # The mean weighted by the delay, over a time in which a burst counts for little.
     slowest_seconds: float = 0.0
     late_seconds: float = 0.0  # For how long late updates have been arriving.
+    active_count: float = _MAX_ACTIVE_COUNT  # The devices that still upload.
 
 
 class Refusals(NamedTuple):
@@ -79,6 +82,11 @@ def advance_delays(delays: Delays, batch: UpdateBatch, timing: Timing, options: 
     slow_share = min(
         1.0, timing.elapsed / min(max(slowest, delays.slowest_seconds), timing.now / 4)
     )
+    # Each active device's gaps add up to the elapsed time. A first gap began with the training.
+    gap_seconds = sum_values(np.where(np.isnan(batch.gap_seconds), timing.now, batch.gap_seconds))
+    active_count = _MAX_ACTIVE_COUNT
+    if gap_seconds < active_count * timing.elapsed:
+        active_count = gap_seconds / timing.elapsed
     return Delays(
         count,
         max(delays.device_count, int(batch.device_index.max()) + 1),
@@ -87,6 +95,7 @@ def advance_delays(delays: Delays, batch: UpdateBatch, timing: Timing, options: 
         blend_value(delays.round_trip_seconds, compute_quantile(values, _SLOW_QUANTILE)),
         delays.slowest_seconds + slow_share * (slowest - delays.slowest_seconds),
         late_seconds,
+        delays.active_count + (active_count - delays.active_count) / _VERSION_WINDOW,
     )
 
 
@@ -117,9 +126,8 @@ def compute_interval(
 
 def compute_buffer(delays: Delays, interval_seconds: float) -> tuple[int, float]:
     """Return the buffer size, and the interval after which a partial buffer is published."""
-    size = _clip_value(
-        delays.device_count / _DEVICES_PER_UPDATE, _MIN_BUFFER_SIZE, _MAX_BUFFER_SIZE
-    )
+    device_count = min(delays.device_count, _ACTIVE_MARGIN * delays.active_count)
+    size = _clip_value(device_count / _DEVICES_PER_UPDATE, _MIN_BUFFER_SIZE, _MAX_BUFFER_SIZE)
     return int(size), _MAX_INTERVAL_RATIO * interval_seconds
 
 
