@@ -4,6 +4,7 @@ import numpy as np
 import pytest
 from msgspec.structs import replace
 
+from fedpace.errors import CorruptionError
 from fedpace.ledger import records
 from fedpace.ledger.snapshot import encode_snapshot
 from fedpace.serving.census import panel
@@ -11,6 +12,8 @@ from fedpace.serving.census.absence import has_cohort_departed
 from fedpace.serving.census.state import Census
 from tests.policy.properties.fleets import ControlledFleet
 from tests.policy.properties.quadratic_task import QuadraticTask
+from tests.rollout.test_pins import prepare_pin
+from tests.serving.test_verification import list_valid_records, verify_log
 from tests.support.validation import replay_log
 
 
@@ -90,6 +93,47 @@ def test_losses_bypass_neither_a_promotion_nor_required_validation(fleet, table,
     assert fleet.apply_record(records.SettingsRecord(fleet.state.control_epoch, settings))
     fleet.run_ticks(300)
     assert fleet.state.inference_version == version
+
+
+@pytest.mark.parametrize(
+    ("tables", "is_served"),
+    [
+        pytest.param({}, True, id="unchanged"),
+        pytest.param({"rollout": {"stages": ("10%",)}}, False, id="stages"),
+        pytest.param({"evaluation": {"hook": "hooks:score"}}, False, id="hook"),
+        pytest.param(
+            {"validation": {"mode": "required"}, "detection": {"false_alarm_rate": 0.01}},
+            False,
+            id="threshold",
+        ),
+    ],
+)
+def test_losses_bypass_no_stage_hook_or_threshold(fleet, tables, is_served):
+    settings, version = fleet.state.settings, fleet.state.inference_version
+    changes = {name: replace(getattr(settings, name), **fields) for name, fields in tables.items()}
+    settings = replace(settings, **changes)
+    assert fleet.apply_record(records.SettingsRecord(fleet.state.control_epoch, settings))
+    fleet.run_ticks(300)
+    assert (fleet.state.inference_version > version) == is_served
+
+
+def test_losses_serve_nothing_under_a_pin_after_a_trial_gains(fleet):
+    version = fleet.state.inference_version
+    assert fleet.apply_record(prepare_pin(fleet))
+    fleet.run_ticks(1000)
+    assert fleet.state.gate.trust_end_seconds > fleet.get_time()
+    assert fleet.state.inference_version == version
+
+
+def test_verification_detects_an_altered_decision_of_the_losses(fleet):
+    fleet.run_ticks(30)
+    decision, log = list_decisions(fleet, "losses")[0], list_valid_records(fleet)
+    index = next(i for i, item in enumerate(log) if decision in getattr(item, "decisions", ()))
+    altered = replace(decision, candidate_version=decision.candidate_version + 1)
+    decisions = tuple(altered if item == decision else item for item in log[index].decisions)
+    log[index] = replace(log[index], decisions=decisions)
+    with pytest.raises(CorruptionError, match="validation decisions"):
+        verify_log(fleet, log)
 
 
 def test_only_trials_serve_a_fleet_without_losses():

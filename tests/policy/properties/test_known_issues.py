@@ -41,6 +41,15 @@ class SparseDataTask(HouseholdTask):
         return measurement
 
 
+class OpposedOptimaTask(TwoOptimaTask):
+    """The minority's optimum is twice as far from `start` as the majority's, and opposite it."""
+
+    def __init__(self):
+        super().__init__("nothing", distance=0.0)
+        shift = np.random.default_rng(0).standard_normal(self.schema.size)
+        self._shifts = [shift, -2 * shift]
+
+
 class SkewedBatchNormTask(batch_norm_task.BatchNormTask):
     """Pretrained on all rows. Each device has those with one sign of one output."""
 
@@ -121,6 +130,25 @@ def test_first_decision_waits_for_devices_that_are_a_hundred_times_slower():
     assert losses.max() <= 1.05 * losses[0]
 
 
+@expect_failure("the first trial decides on a sample that lacks most of the slow devices' probes")
+def test_first_served_model_is_no_worse_than_the_start_if_slow_devices_have_other_data():
+    """The cohorts are those of the scenario `correlated`.
+
+    With these seeds, the slow 30% of the devices have 6% of the first sample's weight.
+    """
+    cohorts = tuple(
+        create_cohort(name, share=share, data_mix={name: 1}, training_seconds=seconds)
+        for name, share, seconds in (
+            ("majority", 0.7, Distribution(5, 1200)),
+            ("minority", 0.3, Distribution(1200, 3600)),
+        )
+    )
+    fields = {"device_count": 300, "cohorts": cohorts, "evaluation_interval_seconds": 60}
+    for seed in (3, 11):
+        losses = simulate_fleet(OpposedOptimaTask(), seed, 1, **fields).get_losses()
+        assert losses.max() <= 1.05 * losses[0]
+
+
 @expect_failure("a loss in training mode cannot show what each device's own batch statistics hide")
 def test_batch_norm_model_is_protected_by_losses_in_training_mode():
     task = SkewedBatchNormTask()
@@ -183,6 +211,12 @@ def test_minority_with_wrong_targets_does_not_raise_the_loss_of_the_others():
 def test_wrong_decay_without_losses_does_not_raise_the_loss():
     (case,) = list_cases("held_out", "hazard-3")
     assert measure_protection("wrong_decay", case, "nothing", 11, 4, 300)["peak_ratio"] <= 1.05
+
+
+@expect_failure("the ordinary losses serve a candidate that reversed updates have made worse")
+def test_reversed_updates_do_not_raise_the_loss_between_trials():
+    (case,) = list_cases("held_out", "^graph-1$")
+    assert measure_protection("wrong_sign", case, "losses", 22, 5, 300)["peak_ratio"] <= 1.05
 
 
 _WITHHOLDS_MINORITY = expect_failure("the gate cannot tell that minority from a faulty one")
