@@ -80,5 +80,5 @@ The wait after a start, a rollback or an upgrade is undecidable until each devic
 ## Wrong guesses
 
 - **That a steep fall makes unmeasured weights safe.** After a fault, the loss rose about as fast as it had been falling.
-- **That a gain of 50% excuses a fifth of unanswered probes.** `convolution-correlated` was served at 1.075 times its starting loss with a measured gain of 60%. That rule is gone, which delays a first gain by up to 25 minutes. The same candidate still passed at minute 46, also when the slowest reports stood in for the missing ones, so that reweighting was dropped. Without reported losses it is served for three minutes, at 1.09. `test_known_issues.py` shows a rise of 12% on a quadratic task, in whose first sample the slow 30% of the devices have 6% of the weight.
+- **That a gain of 50% excuses a fifth of unanswered probes.** `convolution-correlated` was served at 1.075 times its starting loss with a measured gain of 60%. That rule is gone, which delays a first gain by up to 25 minutes. The same candidate still passed at minute 46, also when the slowest reports stood in for the missing ones, so that reweighting was dropped. Without reported losses it is served for three minutes, at 1.09. `test_known_issues.py` shows a rise of 12% on a quadratic task, in whose first sample the slow 30% of the devices have 6% of the weight. With that seed, a second trial raised the loss to 1.39 until the run ended after four hours. Two of 14 seeds passed 1.05 in the first hour; with reported losses, one of seven reached 1.11 in four hours.
 - **That the sketches show an outage sooner than the census.** The shift of their mean over 48 updates stayed within its usual range on `appliance-outage`, whose loss rose 20% meanwhile.

@@ -44,8 +44,8 @@ class SparseDataTask(HouseholdTask):
 class OpposedOptimaTask(TwoOptimaTask):
     """The minority's optimum is twice as far from `start` as the majority's, and opposite it."""
 
-    def __init__(self):
-        super().__init__("nothing", distance=0.0)
+    def __init__(self, reporting):
+        super().__init__(reporting, distance=0.0)
         shift = np.random.default_rng(0).standard_normal(self.schema.size)
         self._shifts = [shift, -2 * shift]
 
@@ -130,12 +130,8 @@ def test_first_decision_waits_for_devices_that_are_a_hundred_times_slower():
     assert losses.max() <= 1.05 * losses[0]
 
 
-@expect_failure("the first trial decides on a sample that lacks most of the slow devices' probes")
-def test_first_served_model_is_no_worse_than_the_start_if_slow_devices_have_other_data():
-    """The cohorts are those of the scenario `correlated`.
-
-    With these seeds, the slow 30% of the devices have 6% of the first sample's weight.
-    """
+def compute_peak_ratio_with_slow_minority(reporting, seed, hours):
+    """The cohorts' shares and training times are those of the scenario `correlated`."""
     cohorts = tuple(
         create_cohort(name, share=share, data_mix={name: 1}, training_seconds=seconds)
         for name, share, seconds in (
@@ -144,9 +140,20 @@ def test_first_served_model_is_no_worse_than_the_start_if_slow_devices_have_othe
         )
     )
     fields = {"device_count": 300, "cohorts": cohorts, "evaluation_interval_seconds": 60}
-    for seed in (3, 11):
-        losses = simulate_fleet(OpposedOptimaTask(), seed, 1, **fields).get_losses()
-        assert losses.max() <= 1.05 * losses[0]
+    losses = simulate_fleet(OpposedOptimaTask(reporting), seed, hours, **fields).get_losses()
+    return losses.max() / losses[0]
+
+
+@expect_failure("the first trial decides on a sample that lacks most of the slow devices' probes")
+@pytest.mark.parametrize("seed", [3, 11])
+def test_first_served_model_is_no_worse_than_the_start_if_slow_devices_have_other_data(seed):
+    """With these seeds, the slow 30% of the devices have 6% of the first sample's weight."""
+    assert compute_peak_ratio_with_slow_minority("nothing", seed, 1) <= 1.05
+
+
+@expect_failure("a trial with losses accepts a candidate that favours the fast devices' data")
+def test_reported_losses_protect_the_data_of_slow_devices():
+    assert compute_peak_ratio_with_slow_minority("loss", 0, 3.5) <= 1.05
 
 
 @expect_failure("a loss in training mode cannot show what each device's own batch statistics hide")
