@@ -18,6 +18,7 @@ from fedpace.runtime.tasks import start_supervised_task
 from fedpace.transport.connection_queue import ConnectionQueue
 from fedpace.transport.held_requests import refuse_abandoned_requests
 from fedpace.transport.resolver import resolve_host
+from fedpace.transport.retransmission import lower_retransmission_timeout
 from fedpace.transport.socket_stream import SocketStream
 
 # Returns the TLS context for a connection whose ClientHello has started to arrive.
@@ -64,7 +65,7 @@ def create_listener(host: str, port: int, port_name: str = "port") -> socket.soc
 
 
 async def open_tls_stream(host: str, port: int, context: ssl.SSLContext) -> SocketStream:
-    """Connect to the first address of `host` that accepts, or raise the last OSError."""
+    """Connect to the first address of the node `host` that accepts, or raise the last OSError."""
     loop = asyncio.get_running_loop()
     addresses = await resolve_host(host)
     for index, (family, address) in enumerate(addresses, 1):
@@ -73,6 +74,7 @@ async def open_tls_stream(host: str, port: int, context: ssl.SSLContext) -> Sock
                 stream_socket = socket.socket(family)
                 stream = stack.enter_context(closing(SocketStream(stream_socket)))
                 _set_options(stream_socket)
+                lower_retransmission_timeout(stream_socket)
                 await loop.sock_connect(stream_socket, (address, port))
                 await stream.start_tls(context, host)
                 await stream.finish_handshake(loop.time() + _HANDSHAKE_TIMEOUT_SECONDS)
