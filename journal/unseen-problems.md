@@ -38,3 +38,20 @@ Two optima were at the smallest `buffer_size`, 4, so the grid was extended to 1.
 | 8 | 0.0314 | 0.0312 | |
 
 The cause of the difference was not examined. The grid ends at 4 again, and the trials below it were deleted, since the best trial becomes the baseline.
+
+## The first run of the policy
+
+`fedpace-4` ran once, at 30511f1e, after a second search for another design had found none. The geometric mean is **2.19**, against 2.75 on the cases that it was tuned on. Job counts agree within 0.1%. Each cell has seeds 1 and 2.
+
+| Problem | Devices report | Speed-up, hour 3 | Hour 6 | Final loss | Worst class | Peak / earlier minimum |
+|---|---|---|---|---|---|---|
+| `theft` | Validation | 2.46, 2.31 | 2.93, 1.94 | 0.83, 0.83 | 0.93, 0.90 | 1.00, 1.00 |
+| `load_signature` | Validation | 2.22, 1.94 | 2.18, 1.94 | 0.84, 0.82 | 0.92, 0.89 | 1.00, 1.00 |
+| `meter_anomaly` | Losses | 3.16, 3.00 | 3.00, 2.73 | 0.98, 0.99 | 0.95, 0.95 | 1.01, 1.01 |
+| `feeder_voltage` | Losses | 3.16, 2.46 | 3.41, 3.26 | 0.52, 0.70 | 0.47, 0.71 | **1.09**, 1.01 |
+| `battery_survival` | Nothing | 1.46, 1.54 | 1.05, 1.55 | 1.00, 0.99 | 1.01, 0.99 | 1.00, 1.00 |
+| `solar_quantiles` | Nothing | **0.79**, 1.04 | 1.64, 2.05 | 0.93, 0.93 | 0.89, 0.89 | 1.00, 1.00 |
+
+The two fleets that report nothing are the slowest. The rise of 9% was not examined, so that the problems stay unseen.
+
+The four tasks with weakly tuned baselines gave 11.4, 3.7, 1.6 and 3.9 on the same commit, a mean of 4.04. Their served loss rose by 6% in the outage, and by 10% under local Adam without reports.
