@@ -91,6 +91,7 @@ Each file records one design decision: the problem, every option with its number
 - [The two-loop policy](two-loop-policy.md)
 - [The validation gate](validation-gate.md)
 - [Throughput before release 0.4.0](throughput-0.4.0.md)
+- [The ledger process, its batches, and the links between nodes](ledger-path.md)
 - [Tuning the baselines](baseline-tuning.md)
 - [Validation, deadlines and compact transfers in the clients](client-features.md)
 - [Verifying in parallel](parallel-verification.md)

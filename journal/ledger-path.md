@@ -1,0 +1,61 @@
+# The ledger process, its batches, and the links between nodes
+
+Three nodes had [lost 17%](throughput-0.4.0.md), 16 cores were little faster than 8, packet loss set the tail with a node down, and a burst of 150,000 uploads did not finish.
+
+## Method
+
+`python -m benchmarks throughput --processes 20 --concurrency 1000`, on 32-core EPYC VMs. Each comparison alternated two commits on its own VM, so rates compare only within a row. For the single changes, a wrapper ran the same load for 7 s and read CPU time by process. It checked every download, every acknowledgement, the ledger's count and every twentieth final receipt. **Several VMs lost up to nine cores to their hosts.** CPU times are µs per cycle.
+
+## Each change alone
+
+| Change | Load | Cycles/s before | After | CPU before | After |
+|---|---|---|---|---|---|
+| Jobs share a record and an operation (86b23b76) | Three nodes, 12 cores | 2,096, 2,062, 2,282 | 2,166, 2,535, 2,469 | Ledger 948, 924, 828; etcd 803, 769, 703 | 741, 611, 645; 565, 469, 499 |
+| One device enters the census without whole-panel NumPy calls (588d65f0) | The same | Not compared on one VM | | 15% of the ledger's profile | Ledger 663, 627, 566 |
+| Intervals grow with the load (f1f62af4) | The same | 2,078, 2,301, 2,532 | 2,099, 2,601, 2,667 | Ledger 663, 627, 566; etcd 556, 553, 535 | 632, 513, 486; 528, 401, 386 |
+| The step in a child, and cached replies (b6c856e2, 12b054d3; not separated) | 16 cores, persistent connections | 2,647, 4,550, 3,497 | 3,829, 4,116, 4,883 | Ledger 257, 211, 232 | 202, 199, 181; child 11 |
+| The same | 16 cores | 2,126, 3,288, 3,858 | 3,609, 3,170, 3,487 | Ledger 306, 247, 234 | 214, 235, 225 |
+
+In the last two rows, steal time hides any change of the rate. A step took 0.6 to 0.7 s instead of 1.0 to 1.1 with persistent connections.
+
+The first intervals were linear in the rate. That raised the median acknowledgement at 400 cycles/s with a node down from 18 to 24 ms to 26 to 29, so they are now quadratic (da68b8ed). The segment interval's minimum still grows with the node count: without it, the workers of 24 nodes would write segments of one upload, and I had no such cluster to measure that.
+
+## Why 16 cores stop
+
+| 16 cores, one run each | Cycles/s | Server's idle time, % | Ledger process, cores |
+|---|---|---|---|
+| Defaults | 3,281, 3,084 | 29, 26 | 0.91, 0.86 |
+| Data in memory | 3,197 | 23 | 0.88 |
+| 10,000 values | 4,151 | 30 | 0.97 |
+| Persistent connections | 3,857 | 53 | 0.92 |
+| 3,000 cycles in progress | 4,275 | 18 | 0.92 |
+
+**It is not the disk. The ledger process is saturated,** since one GIL allows it one core. Its loop ran for 65 to 75% of the time, and its timers were 7 ms late on average. A commit took 78 ms, of which SQLite had 8. The load generator is the next limit: OpenSSL 3.0's client handshake makes a cycle cost it 3 ms, so its 16 cores end near 5,300 cycles/s.
+
+The policy's step had only 2% of the samples that held the GIL, but its 106 ms of CPU time took 600 ms beside the loop. I guessed that these handovers were the loop's missing third. **They were not, or not all of it:** with the step in a child, the loop still runs for about 65% of the time, and is 5 to 8 ms late. The sums' results and SQLite still pass through threads. A switch interval of 0.5 ms (4,605 against 4,244 cycles/s) and 8 ms between a worker's frames (4,759 against 4,328) were single runs within the noise, and were not kept.
+
+What remains is flat: check-ins have 35% of the profile, admission 15%, applying records 11% and frames 11%. The gate's reviews do not appear. Only answering check-ins and admission in the workers, from a shared device table, would remove half of it. That was not built.
+
+## Packet loss
+
+nftables dropped 0.5% of the packets on the peers' and Raft's ports, in a network namespace. Three nodes shared 8 cores, one was down, and 400 cycles/s ran for 8 s.
+
+| p99, ms | Acknowledgement | Check-in |
+|---|---|---|
+| Linux's 200 ms minimum retransmission timeout | 50, 35 | 59, 50 |
+| 20 ms on fedpace's sockets, with the linear intervals | 59, 70 | 152, 223 |
+| The same, and on the route, which covers etcd | 50, 53 | 45, 43 |
+
+**These short runs did not reproduce the 243 ms** that loss on every port had given at 250 cycles/s. Tail loss probes repair most losses, and one stall of 200 ms decides a run's p99. So the socket option's own gain is unmeasured. The second row suggests that Raft's links matter, which only `deploy/peer-routes.sh` covers.
+
+## A burst of 150,000
+
+The fault was the load generator's. It lost a refusal that arrived before its request, and then waited for its 30 s timeout. And 50,000 connections from one address to one port made the kernel's search for a source port 89% of its CPU time.
+
+| `burst --kind fast --no-tls`, 1,000 values, three nodes | Uploads | p99, s | Largest node, MiB |
+|---|---|---|---|
+| Before, on 3 busy cores | 15,000; 150,000 | 11; 248 | 226; 470 |
+| After, on the same | The same | 21; 163 | 242; 445 |
+| After, on 12 idle cores | The same | **1.6; 15.6** | 343; 704 |
+
+Each is one run. Other devices' check-ins had a p99 of 11 s during the last.
