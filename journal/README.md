@@ -69,6 +69,7 @@ Each file records one design decision: the problem, every option with its number
 - [Steps in a large cluster](sum-tree.md)
 - [The baseline](baseline.md)
 - [The data cap, and cached downloads](data-cap.md)
+- [A meter's bytes per month](meter-bytes.md)
 - [The default policy: a rate that spares a pretrained model](policy-rate.md)
 - [The default policy: from 3× to over 4×](policy-speedup.md)
 - [The default policy: tuning, and each component's gain](policy-tuning.md)
