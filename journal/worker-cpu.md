@@ -1,6 +1,6 @@
 # The workers' CPU time per cycle
 
-An embedded node spent about 2,650 CPU-µs on a cycle, four fifths of it in the workers. The necessary operations, each timed alone, take about 780. **Two changes gained about 5%, and 11% for a meter that resumes TLS sessions. The goals of 10× Flower and of twice the two-connection rate are missed.**
+An embedded node spent about 2,650 CPU-µs on a cycle, four fifths of it in the workers. The necessary operations, each timed alone, take about 780. **Against release 0.3.0, a meter that resumes TLS sessions now gets 11% more cycles per second, and other clients no measurable gain. The goals of 10× Flower and of twice the two-connection rate are missed.**
 
 ## Method
 
@@ -10,7 +10,19 @@ python -m benchmarks throughput --server-cpus 8 --processes 20 --concurrency 100
 
 `--two-connections` gives the upload its own connection. With `--resume` both use TLS 1.2, as the reference firmware does, and the second offers the first one's ticket. Release 0.3.0 (9d7aaed) ran under the same load generator. Each table is from its own 32-core AMD EPYC VM, with the rows alternating. Every run checked each download and receipt, the ledger's count and every twentieth final receipt, and replayed its history. None failed.
 
-FINAL
+## Result
+
+| | 0.3.0 | e325cf2d |
+|---|---|---|
+| **Cycles/s** | 3,221, 3,417, 3,250 | 3,438, 3,317, 3,156 |
+| Flower 1.42, right after each | | 631, 642, 644: **5.2×** |
+| CPU-µs | 2,454, 2,325, 2,443 | 2,285, 2,373, 2,492 |
+| Of that, the ledger process | 209, 182, 196 | 161, 163, 179 |
+| Compact downloads, % | 72, 68, 68 | 33, 31, 31 |
+| **Two connections, cycles/s** | 2,416, 2,134, 2,170 | 2,170, 2,270, 2,237 |
+| CPU-µs | 3,295, 3,728, 3,665 | 3,681, 3,519, 3,556 |
+
+Both rows are within the noise of 0.3.0. The newer commit also has changes to the ledger process, and sends 29% more bytes of weights, because a new installation's [rounding trial](rounding-trial.md) serves most versions as float32.
 
 ## Profile of a saturated worker
 
@@ -72,4 +84,4 @@ The node gains 10%, and Flower 28%. Flower has persistent streams without TLS, a
 
 ## What remains
 
-A cycle still costs over three times its necessary operations, and 10× Flower needs about 1,250 µs. Without any Python in the workers it would cost about 1,850, so compiling the request path would not suffice. The handshake, the sums and the ledger process would all have to shrink too.
+At 2,370 µs, a cycle still costs three times its necessary operations, and 10× Flower needs about 1,250. Without any Python in the workers it would cost about 1,650, so compiling the request path would not suffice. The handshake, the sums and the ledger process would all have to shrink too.
