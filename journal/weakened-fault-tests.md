@@ -107,3 +107,8 @@ By a tester (a model) who wrote none of these changes. Changes of a path, added 
 | `test_tutorial.py` follows the new tutorial | Another program, with stricter checks of the roll-out. It no longer runs on one node, nor compares the replayed updates with the fleet's count, since this fleet never ends. Checks 1 and 7 do both |
 | Check 12 accepts the reasons `forbidden` and `precondition_failed` | Not weakened. It requires an excluded device, or too few devices for a whole interval |
 | Checks 10, 28, 29 and 38, and the sequences of `unusable_voters` | Stricter, as [above](#the-harness-of-release-040-against-that-of-c518c5e). Each of the six earlier mutants of check 38 has a counterpart |
+| `test_tensor_scales.py`: the rollback's test skips probes | Not weakened. The frozen values are now compared at every tick, and only the trained ones at the last version that is no probe |
+| `test_data_cap.py`: under the minimum cap, any device trains on the first day | A change of the product, which now spreads those jobs over the month. The first assertion remains for one device, and 100 others must train by the month's end |
+| The planner invites only the node of a domain without a voter, up to four times | A change of the product. The test still requires that another node follows |
+| `test_batching.py`: shorter intervals at 50 and 100 uploads/s | A change of the product, with the same tolerance |
+| The recorder downloads each version before the load, for check 30 | This tester's own change. Another developer (a model) found that it only adds evidence |
