@@ -188,3 +188,54 @@ The cause is in the product. A replay of the export shows two trials that crashe
 - The next had 147 reports for 171 requests, and 20 of the others were known to be lost. It stayed open for the last 108 s.
 
 Requests older than 95% of the latencies should count as lost. But the gate records a latency only once its request is `report_timeout_seconds` old, so it has none in the first 900 s. Commit `88bff78e` changed the handling of lost requests after this run.
+
+## The release check
+
+By a tester (a model) who wrote none of the source. Every run is listed, with seed 1. A scenario had its exclusive cores, or about three cores of a shared set, while other work used the rest of the machine. **Of 64 scenarios, 29 ran to their end, and 1 of those failed.** No check found a lost or changed acknowledged update. The source changed between the runs, so each row names its own.
+
+| Source | Scenario | Steal time | Faults | Acknowledged | Result |
+|---|---|---|---|---|---|
+| `9a38dd47` | `lost_validations` | 0% | 15 | 35,644 | Passed without a margin: 34 trials, of 33, and a gap of 20 s. The fix's author had stopped a run on saturated cores, with 18 trials and a gap of 47 s |
+| `9a38dd47` | `unusable_voters.catch_up` | 0% | 4 | 51,522 | Passed |
+| `9a38dd47` | `unusable_voters.damaged_snapshot` | 0% | 9 | 37,764 | **Failed** 30 for lack of evidence, by an error of the harness. It downloaded one early version, which had no compact form, and neither had any later one. Since `8a53eda4` it downloads each |
+| `9a38dd47` | `unusable_voters.full_disk` | 0% | 22 | 58,457 | Passed |
+| `9a38dd47` | `unusable_voters.applied_index` | 0% | 4 | 16,872 | Passed |
+| `9a38dd47` | `start_gate` | 0% | 10 | 16,875 | Passed |
+| `8a53eda4` | `moved_voters` | 0% | 5 | 19,535 | Passed |
+| `58ebb15c` | `voters.restart` | 4% | 4 | 3,412 | Passed |
+| `8a53eda4` | `unusable_voters.full_disk_with_vote` | 1% | 4 | 18,529 | Passed |
+| `58ebb15c` | `cut_off_old_disks` | 6% | 5 | 9,641 | Passed |
+| `58ebb15c` | `lost_disks` | 0% | 8 | 22,952 | Passed |
+| `58ebb15c` | `voters.one_old_disk` | 5% | 4 | 9,319 | Passed |
+| `58ebb15c` | `membership` | 1% | 2 | 20,662 | Passed |
+| `58ebb15c` | `voters.flapping_node` | 2% | 1 | 7,489 | Passed |
+| `58ebb15c` | `voters.two_old_disks` | 1% | 5 | 9,162 | Passed |
+| `58ebb15c` | `every_failpoint.gate` | 3% | 28 | 68,857 | Passed |
+| `e325cf2d` | `node_wait` | 0% | 4 | 15,886 | Passed |
+| `e325cf2d` | `voters.flapping_link` | 0% | 1 | 8,075 | Passed |
+| `e325cf2d` | `small_fleet` | 0% | 9 | 315 | Passed |
+| `e325cf2d` | `firewalls.ports` | 0% | 6 | 33,365 | Passed |
+| `e325cf2d` | `voters.flapping_node_with_spare` | 0% | 1 | 7,627 | Passed |
+| `3785f48a` | `every_failpoint.writes` | 0% | 11 | 23,463 | Passed |
+| `3785f48a` | `processes` | 1% | 8 | 17,075 | Passed |
+| `3785f48a` | `failover` | 3% | 7 | 35,632 | Passed |
+| `3785f48a` | `memory` | 1% | 4 | 23,413 | Passed |
+| `3785f48a` | `failpoints` | 1% | 11 | 18,261 | Passed |
+| `3785f48a` | `workers.cluster` | 0% | 12 | 21,736 | Passed |
+| `3785f48a` | `network_and_power` | 0% | 10 | 17,725 | Passed |
+| `3785f48a` | `client_library` | 0% | 13 | 3,770 | Passed |
+
+**Without a result,** for lack of cores and time: `archive`, `embedded`, `embedded_disk`, `every_failpoint.cleanup`, `failed_writes.embedded`, `failed_writes.cluster`, `pin`, `channels`, `administration.nodes`, `administration.voters`, `administration.pruning`, `full_log_disk`, `firewalls.coordinator`, `sites.two`, `sites.three`, `sites.distant`, `slow_nodes`, `twelve_nodes`, `voters.six_losses`, `successive_losses`, `certificates`, `slow_disks`, `full_size`, `five_nodes`, `pruning`, `workers.embedded`, `workers.pruning`, `no_workers`, `evaluation`, `import`, `data_cap`, `future_clock.cluster`, `future_clock.embedded`, `erasure`, `overload`.
+
+### The reproduction scripts of earlier releases' bugs
+
+These are not in the repository. Of 156, 152 ran, four to seven at a time on four cores, with at most 2% steal time: 93 on `9a38dd47`, 35 on `8a53eda4`, 24 on `58ebb15c`. **148 passed.** The four that need the most cores did not run: 96 nodes, the burst of 150,000, the large model and the slow node.
+
+| Source | Failure | Cause | Second run |
+|---|---|---|---|
+| `9a38dd47` | After 14,670 old updates, the versions per hour fell from 146 to 47 | The product, and a regression. The buffer grew with every device that had ever uploaded | Passed on `e325cf2d`, with the fix `30511f1e`: 141, then 100, 92 and 114 |
+| `9a38dd47` | With the domains a, a, b, a, no upload was acknowledged while the node of b was stopped | The script predates the rule that an upload needs both domains | None |
+| `58ebb15c` | After the loss of one of two sites, 296 receipts were unavailable, and none was wrong | Likewise: it never declares that site lost | None |
+| `9a38dd47` | The second operator's files | The script read a page of the manual that has moved | Passed with that path corrected |
+
+Two scripts of old copies pass because a problem is reported. That copy still serves, which is a [known issue](../docs/known-issues.md#old-copies-clocks-and-links).
