@@ -157,8 +157,8 @@ Six nodes of three cores ran `d2946b54` in the domains a, b, c, a, b, c, 80 ms a
 | Fault | Longest time without any acknowledgement | Without a version |
 |---|---|---|
 | Power loss of each site, 12 s | At most 1.5 s | 3.6 s |
-| Sites a and b cut off in turn, 20 s | At most 1.5 s | 7.9 s at most, with the next row |
-| Site c cut off, 20 s | **30.3 s** | |
+| Sites a and b cut off in turn, 20 s | At most 1.5 s | 4.4 s |
+| Site c cut off, 20 s | **30.3 s** | 7.9 s |
 | Site a cut off one way, 20 s | **21.9 s** | **22.1 s** |
 | Power loss of all nodes, started after 3 s | 13.4 s | 10.9 s |
 | The publisher, a voter, destroyed; three voters again within 34 s | 2.1 s | 3.5 s |
