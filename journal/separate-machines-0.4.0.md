@@ -198,3 +198,58 @@ The first attempt of `benchmarks.remote_outage` was stopped before the outage: s
 In the second (`d2946b54`, killed after 2 s), all 147,657 acknowledged updates had one outcome, and 768 versions replayed. The served loss rose by 4.4%, with a version that was accepted just after the outage began, while the training loss rose 7.3 times. No later version was served in the 430 after the return. The burst's 15,496 uploads had a p50 of 7.9 s and a p99 of 12.7 s, and the Python client saturated the load machines for 3 s.
 
 **148 of those uploads took 62 s.** Their sockets had sent a ClientHello and received nothing, and the node no longer had them. It had refused them by a close with unread input, which sends a single RST, while its network dropped packets. The client waited for its idle timeout, since the node passed its probes. A refusal now sends a FIN, which is retransmitted.
+
+With `30511f1e`, the same run had no such upload: the burst's 15,394 uploads had a p50 of 11.1 s, a p99 of 13.7 s and a maximum of 15.6 s. The killed leader was also the publisher, which may explain the later median. All 137,371 acknowledged updates had one outcome, and 399 versions replayed. The served loss did not rise, while the training loss rose 7.5 times. Again no version was served after the return, but the served one was already at the optimum.
+
+`benchmarks load-burst` is lighter, and used at most 73% of a load machine. The leader was killed after 1 s.
+
+| Commit | p50 | p99 | Requests that reached the generator's timeout of 30 s | Final receipts |
+|---|---|---|---|---|
+| `d2946b54` | 5.0 s | 8.1 s | 0 | All applied |
+| | 4.9 s | 7.8 s | 0 | All applied |
+| | 4.3 s | **30.7 s** | 574 | All applied; replayed |
+| `30511f1e` | 4.7 s | 7.0 s | 90 | All applied |
+| | 4.6 s | **30.4 s**; p97 7.2 s | 322 | One not found |
+| | Not recorded | **30 s** | 663, by the sockets and the publisher's log | Not recorded |
+| | 4.7 s | **30.4 s**; p97 7.0 s | 369 | All applied; replayed |
+
+**The incomplete rows are a mistake in the script,** which replaced the installation 42 s after the burst, while receipts were still being fetched. The missing receipt's machine finished a second after the new, empty installation had begun to serve. The publisher's logs show 15,000 applied updates in both runs. The last row was added to get a complete check.
+
+In the three runs in which the sockets were listed, every one that was still open after 14 s led to the killed node, so its reset had been lost. The generator has no readiness probe, with which the shipped client leaves such a node.
+
+**The network bounds the rest.** `benchmarks network` measured 237 to 340 MB/s per node in the first cluster, and each survivor must receive all 1.5 GB, which takes 4.4 to 6.3 s. After the first three seconds, the survivors were 40 to 80% busy. The target of 6 s is missed.
+
+### The second history
+
+`30511f1e` got the same faults at the same offsets, except that the voter was destroyed 35 s earlier and the last cold start followed it by 70 s. The load lasted ten minutes. **There was no violation** of guarantees 1 to 16, 18 to 20, 26, 28 to 30 and 37 to 44 in 75,813 acknowledged updates, and 549 versions replayed. The logs were clean. Every vote stayed in its site, but no invitation failed this time, so the planner's fix was not exercised in full.
+
+| Fault | Longest time without any acknowledgement | Without a version |
+|---|---|---|
+| Power loss of each site | 2.0 s | 3.4 s |
+| Each site cut off, and one cut off one way | 1.1 s | 4.2 s |
+| The publisher, a voter, destroyed; three voters again after 44 s | 1.9 s | 3.8 s |
+| Power loss of all six, and later of the other five | 13.8 s | 13.7 s |
+
+In both histories the delay between the sites was removed after the load, to shorten the collection of receipts. `fedpace status` took 8 s while a node was silent.
+
+### 400 cycles/s with one node down
+
+Three machines of four cores, of which one was stopped, served `benchmarks load --rate 400` from a fourth. The times are those of uploads. No receipt in a sample of 5% was lost.
+
+| Commit | Packet loss between nodes | Seconds | Highest steal time | p50, p99 in ms |
+|---|---|---|---|---|
+| `9514f9c5` | 0 | 60, first after the start | 11% | 79, 579 |
+| | 0 | 30 | 5% | 59, 182 |
+| `30511f1e` | 0 | 40, first after the start | 1% | 60, 513 |
+| | 0 | 40 | 1% | 53, 117 |
+| | 0.5% | 40 | 21% | 95, 692 |
+| | 0.5% | 40 | 11% | 87, 627 |
+| With `deploy/peer-routes.sh`, on a new installation | 0.5% | 40, first after the start | 19% | 87, 239 |
+| | 0.5% | 40 | 19% | 79, 218 |
+| | 0 | 40 | 5% | 59, 141 |
+
+The target of 100 ms is missed. It is not the network: `relay` had a p99 of 8.5 ms on the same machines. They were 69 to 87% busy, with 1.2 cores in the workers, 0.45 each in the ledger process and etcd, and 0.6 in the tunnels. The two rows with loss and without the script are confounded by steal time, and in them the nodes changed to float32 downloads. The cause of the slow first runs was not found.
+
+### Not covered in this round
+
+Everything after `30511f1e`; faults during the run of 1,000 processes; a burst of 15,000 from that fleet; guarantees 33 to 36 and 45; and a search of the disks for copies.
