@@ -77,8 +77,31 @@ The wait after a start, a rollback or an upgrade is undecidable until each devic
 | After crashes, 4 of 171 validation requests stayed unanswered, and none replaced them | Replacement continues while the latest 48 were all answered | Decided |
 | A device took probes and never uploaded | After three unanswered ones, the trial leaves it out | Decided |
 
+## Strata by latency
+
+In a fleet of 300 whose slow 30% have an opposite optimum, 2 of 12 seeds without reported losses served 1.39 and 1.10 times the starting loss, and 1 of 12 with them 1.11. The strata used only a device's previous gap, which says little about its speed:
+
+- **First trial.** Every first job counted as a long gap, with a weight of the fleet's age. Later requests reached only fast devices, at twice that weight, and 8 of 83 probes were excused as unanswered. Slow devices had 6% of the weight.
+- **Second trial.** Fast devices that had skipped a check-in filled the stratum of long gaps. The middle arm had no slow device, so the score was -5.1.
+- **With losses.** The candidate's arm had fewer slow devices than the served arm, which looked like a gain.
+- **No correction.** A trial compares with the served model, not the start, and later candidates were no better.
+
+Each arm's probes with at least half the census's 95th percentile of delays now get that class's share of the fleet, including devices whose first job is overdue. The trial waits for two per arm.
+
+| Attempt | Result |
+|---|---|
+| One such probe per arm | One seed stayed at 1.10: a borderline fast device had its arm's whole stratum |
+| Two per arm, in every fleet with unequal delays | Peak 1.00 in 28 runs, but a fleet with short jobs ended at 1.036 times FedBuff's loss, over its limit of 1.02 |
+| Only if an arm has under half the share; only if slow devices are not alike | The same 1.036 |
+| Only if the whole sample has under half the share | 1.11 with losses remained, and 1.129 for short jobs |
+| Only if that percentile exceeds the median gap (kept) | Peak 1.00 in 40 runs and 0.987 for short jobs, but one seed with a large gain served nothing in 5.5 hours |
+| The second probe is awaited only in arms with unanswered requests | That seed served nothing in four hours |
+| The median gap's condition, and a timeout of twice that percentile | Peak 1.00 in 12 runs, and that seed is served at minute 167, as before. Promising, but its run of the tests was incomplete |
+
+The cost, with a large gain and no reported losses: of eight seeds, five were served at the same minute as before and one 16 minutes later. The seed of minute 167 got nothing in 5.5 hours, and the first trial of one of minute 52 was cancelled. Further requests do not go to the arm that lacks slow devices. The benchmarks were not repeated.
+
 ## Wrong guesses
 
 - **That a steep fall makes unmeasured weights safe.** After a fault, the loss rose about as fast as it had been falling.
-- **That a gain of 50% excuses a fifth of unanswered probes.** `convolution-correlated` was served at 1.075 times its starting loss with a measured gain of 60%. That rule is gone, which delays a first gain by up to 25 minutes. The same candidate still passed at minute 46, also when the slowest reports stood in for the missing ones, so that reweighting was dropped. Without reported losses it is served for three minutes, at 1.09. `test_known_issues.py` shows a rise of 12% on a quadratic task, in whose first sample the slow 30% of the devices have 6% of the weight. With that seed, a second trial raised the loss to 1.39 until the run ended after four hours. Two of 14 seeds passed 1.05 in the first hour; with reported losses, one of seven reached 1.11 in four hours.
+- **That a gain of 50% excuses a fifth of unanswered probes.** `convolution-correlated` was served at 1.075 times its starting loss with a measured gain of 60%. That rule is gone, which delays a first gain by up to 25 minutes. The same candidate still passed at minute 46, also when the slowest reports stood in for the missing ones, so that reweighting was dropped. Without reported losses it is served for three minutes, at 1.09. It was not measured again with the strata by latency.
 - **That the sketches show an outage sooner than the census.** The shift of their mean over 48 updates stayed within its usual range on `appliance-outage`, whose loss rose 20% meanwhile.

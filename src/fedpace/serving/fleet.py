@@ -1,5 +1,6 @@
 """What a trial needs to know about the devices that it has not heard from."""
 
+import math
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -34,6 +35,8 @@ class FleetView(NamedTuple):
     unknown_share: float  # Those whose first job is lost, or slower than nearly all finished ones.
     fast_share: float  # Those below `SlowClasses.medium_delay_seconds`.
     max_delay_seconds: float  # Nearly all finished jobs were shorter.
+    long_delay_seconds: float  # Infinity if the delays are all similar or short.
+    long_delay_share: float  # Of the fleet: the devices with that delay, and the unknown ones.
 
 
 def describe_fleet(census: Census, now_seconds: float, max_gap_seconds: float) -> FleetView:
@@ -55,6 +58,10 @@ def describe_fleet(census: Census, now_seconds: float, max_gap_seconds: float) -
     )
     medium_seconds = fast_seconds if is_mostly_slow else medium_seconds
     unknown_count = _count_true(is_online & ~has_uploaded & (ages > max_seconds))
+    # A job that is shorter than the median gap does not make its device miss requests.
+    has_long_delays = max_seconds > max(2 * medium_seconds, _compute_quantiles(gaps, [0.5])[0])
+    long_delay_seconds = max_seconds / 2 if has_long_delays else math.inf
+    device_count = max(unknown_count + len(delays), 1)
     can_validate = panel.has_trait(rows, Trait.VALIDATES)
     return FleetView(
         known_validator_count=_count_true(can_validate),
@@ -72,9 +79,11 @@ def describe_fleet(census: Census, now_seconds: float, max_gap_seconds: float) -
                 rows["gap_seconds"] >= long_gap_seconds,
             ],
         ),
-        unknown_share=unknown_count / max(unknown_count + len(delays), 1),
+        unknown_share=unknown_count / device_count,
         fast_share=_DELAY_QUANTILES[0 if is_mostly_slow else 1],
         max_delay_seconds=max_seconds,
+        long_delay_seconds=long_delay_seconds,
+        long_delay_share=(_count_true(delays >= long_delay_seconds) + unknown_count) / device_count,
     )
 
 

@@ -7,6 +7,7 @@ with its device's gap between jobs, and only once nearly all earlier requests ar
 import enum
 import math
 from collections import Counter
+from collections.abc import Callable
 from itertools import groupby
 from typing import NamedTuple
 
@@ -28,6 +29,7 @@ from fedpace.serving.state import (
 # chance, a small sample has fewer slow devices, so the margin over sqrt(requests) is subtracted.
 _UNHEARD_SHARE, _STRICT_MARGIN, _LENIENT_MARGIN = 0.08, 0.65, 0.25
 _MIN_STRATUM_SHARE = 0.05
+_MIN_LONG_DELAY_COUNT = 2  # Per arm. One response cannot show the variance of its stratum.
 _OVERDUE_RATIO = 2.0  # Of the longest latency so far.
 _AGREEING_UNHEARD_SHARE = 0.5  # The same for `Coverage.FAST`.
 # Requests that are older than nearly all latencies are lost, unless there are too many for chance.
@@ -56,7 +58,7 @@ class Response(NamedTuple):
 class Sample(NamedTuple):
     responses: list[Response]
     # Of the responses from devices with long gaps, if each arm had the fewest.
-    # None if the trial needs none.
+    # 0 while an arm lacks long delays, and None if the trial needs none.
     long_gap_count: int | None
     is_settled: bool  # Whether the unanswered requests are too few to wait for.
 
@@ -107,10 +109,23 @@ def select_sample(
     if coverage == Coverage.FAST:
         return Sample(responses, None, is_settled)
     arms = split_arms(responses) if trial.evidence == Evidence.PROBES else [responses]
-    counts = [sum(item.invitation.has_gap(long_seconds) for item in arm) for arm in arms]
+
+    def has_long_gap(item: Response) -> bool:
+        return item.invitation.has_gap(long_seconds)
+
+    def has_long_delay(item: Response) -> bool:
+        return item.observation.latency_seconds >= fleet.long_delay_seconds
+
+    counts = [sum(map(has_long_gap, arm)) for arm in arms]
     # The census takes a device that never uploads for one with a long gap.
     long_count = len(arms) * min(counts) + sum(idle_counts.values())
-    return Sample(_stratify_responses(responses, fleet), long_count, is_settled)
+    responses = _stratify_responses(responses, has_long_gap, fleet.long_gap_share)
+    if not is_validation and math.isfinite(fleet.long_delay_seconds):
+        # A first job has no gap, and a fast device can have a long one, so latencies count too.
+        responses = _stratify_responses(responses, has_long_delay, fleet.long_delay_share)
+        if min(sum(map(has_long_delay, arm)) for arm in arms) < _MIN_LONG_DELAY_COUNT:
+            long_count = 0
+    return Sample(responses, long_count, is_settled)
 
 
 def are_slow_devices_known(gate: ServingGate, fleet: FleetView) -> bool:
@@ -195,16 +210,14 @@ def _compute_weights(trial: Comparison, invitations: list[Invitation]) -> list[f
     return [max(item.gap_seconds, duration_seconds, 1e-3) for item in invitations]
 
 
-def _stratify_responses(responses: list[Response], fleet: FleetView) -> list[Response]:
-    """Give the devices with long gaps their share of the fleet, in each arm."""
+def _stratify_responses(
+    responses: list[Response], is_member: Callable[[Response], bool], member_share: float
+) -> list[Response]:
+    """Give the responses that satisfy `is_member` the weight `member_share`, in each arm."""
     result = []
     for arm in split_arms(responses):
-        for is_long, share in ((False, 1 - fleet.long_gap_share), (True, fleet.long_gap_share)):
-            members = [
-                item
-                for item in arm
-                if item.invitation.has_gap(fleet.slow_classes.long_gap_seconds) == is_long
-            ]
+        for is_in_stratum, share in ((False, 1 - member_share), (True, member_share)):
+            members = [item for item in arm if is_member(item) == is_in_stratum]
             # The census can lack a kind of device that has answered.
             scale = max(share, _MIN_STRATUM_SHARE) / (
                 math.fsum(item.weight for item in members) or 1.0

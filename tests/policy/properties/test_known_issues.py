@@ -130,7 +130,7 @@ def test_first_decision_waits_for_devices_that_are_a_hundred_times_slower():
     assert losses.max() <= 1.05 * losses[0]
 
 
-def compute_peak_ratio_with_slow_minority(reporting, seed, hours):
+def simulate_slow_minority(task, seed, hours):
     """The cohorts' shares and training times are those of the scenario `correlated`."""
     cohorts = tuple(
         create_cohort(name, share=share, data_mix={name: 1}, training_seconds=seconds)
@@ -140,20 +140,28 @@ def compute_peak_ratio_with_slow_minority(reporting, seed, hours):
         )
     )
     fields = {"device_count": 300, "cohorts": cohorts, "evaluation_interval_seconds": 60}
-    losses = simulate_fleet(OpposedOptimaTask(reporting), seed, hours, **fields).get_losses()
+    return simulate_fleet(task, seed, hours, **fields).get_losses()
+
+
+def compute_peak_ratio_with_slow_minority(reporting, seed, hours):
+    losses = simulate_slow_minority(OpposedOptimaTask(reporting), seed, hours)
     return losses.max() / losses[0]
 
 
-@expect_failure("the first trial decides on a sample that lacks most of the slow devices' probes")
 @pytest.mark.parametrize("seed", [3, 11])
 def test_first_served_model_is_no_worse_than_the_start_if_slow_devices_have_other_data(seed):
-    """With these seeds, the slow 30% of the devices have 6% of the first sample's weight."""
-    assert compute_peak_ratio_with_slow_minority("nothing", seed, 1) <= 1.05
+    """With these seeds, weights by gap alone give the slow 30% only 6% of the first sample."""
+    assert compute_peak_ratio_with_slow_minority("nothing", seed, 2) <= 1.05
 
 
-@expect_failure("a trial with losses accepts a candidate that favours the fast devices' data")
 def test_reported_losses_protect_the_data_of_slow_devices():
     assert compute_peak_ratio_with_slow_minority("loss", 0, 3.5) <= 1.05
+
+
+@expect_failure("further requests do not go to the arm that lacks slow devices")
+def test_large_gain_is_served_within_three_hours_despite_slow_devices():
+    losses = simulate_slow_minority(TwoOptimaTask("nothing", distance=1.0), 7, 3)
+    assert losses[-1] < 0.5 * losses[0]
 
 
 @expect_failure("a loss in training mode cannot show what each device's own batch statistics hide")
