@@ -59,3 +59,18 @@ The fault was the load generator's. It lost a refusal that arrived before its re
 | After, on 12 idle cores | The same | **1.6; 15.6** | 343; 704 |
 
 Each is one run. Other devices' check-ins had a p99 of 11 s during the last.
+
+## The result
+
+Release 0.3.0 (9d7aaed) and 3785f48a, which also has that day's changes to the workers, alternated. Each ran the benchmark itself for 5 s, with every receipt checked and every version replayed.
+
+| | 0.3.0 | 3785f48a | Goal |
+|---|---|---|---|
+| Three nodes on 12 cores, cycles/s | 2,643, 2,891, 2,695 | 2,505, 2,893, 2,910 | 1.6 times |
+| CPU, total; ledger processes | 4,338, 4,046, 4,273; 470, 426, 465 | 4,517, 3,999, 3,962; 544, 441, 435 | |
+| 16 cores, cycles/s | 3,772, 4,514, 4,132 | 3,878, 4,454, 4,179 | 1.7 times the rate of 8 |
+| CPU, total; ledger process | 3,246, 2,895, 3,096; 241, 204, 218 | 3,218, 2,923, 3,079; 219, 197, 200 | |
+| Packet loss, one run each: acknowledgement p99 and p99.9, ms | 40; 243 | With the route: 45; 66 | p99 100 |
+| The same: check-in p50 and p99, ms | 17; 31 | 26; 48 | |
+
+**The regression is gone, and both throughput goals are missed:** neither rate differs from 0.3.0's by more than the noise. On three nodes the workers have about three quarters of the CPU time, 3,100 µs per cycle, and the goal allows 2,700 in all. The roofline is 1,110. At 400 cycles/s, check-ins are slower than in 0.3.0, probably because a new installation's jobs still wait for a second operation.
