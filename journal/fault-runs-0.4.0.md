@@ -191,7 +191,7 @@ Requests older than 95% of the latencies should count as lost. But the gate reco
 
 ## The release check
 
-By a tester (a model) who wrote none of the source. Every run is listed, with seed 1. A scenario had its exclusive cores, or about three cores of a shared set, while other work used the rest of the machine. **Of 64 scenarios, 29 ran to their end, and 1 of those failed.** No check found a lost or changed acknowledged update. The source changed between the runs, so each row names its own.
+By a tester (a model) who wrote none of the source. Every run is listed, with seed 1. A scenario had its exclusive cores, or about three cores of a shared set, while other work used the rest of the machine. **Of 64 scenarios, 41 ran to their end, and 1 of those failed.** No check found a lost or changed acknowledged update. The source changed between the runs, so each row names its own. None ran on `dbde2386`, which later changed the gate's probes.
 
 | Source | Scenario | Steal time | Faults | Acknowledged | Result |
 |---|---|---|---|---|---|
@@ -224,8 +224,22 @@ By a tester (a model) who wrote none of the source. Every run is listed, with se
 | `3785f48a` | `workers.cluster` | 0% | 12 | 21,736 | Passed |
 | `3785f48a` | `network_and_power` | 0% | 10 | 17,725 | Passed |
 | `3785f48a` | `client_library` | 0% | 13 | 3,770 | Passed |
+| `3785f48a` | `overload` | 0% | 2 | 14,440 | Passed |
+| `3785f48a` | `certificates` | 0% | 4 | 23,435 | Passed |
+| `3785f48a` | `channels` | 0% | 7 | 17,046 | Passed |
+| `3785f48a` | `data_cap` | 0% | 9 | 14,337 | Passed |
+| `3785f48a` | `workers.embedded` | 0% | 15 | 20,958 | Passed |
+| `3785f48a` | `unusable_voters.damaged_snapshot` | 0% | 9 | 36,366 | Passed, with the corrected harness |
+| `3785f48a` | `workers.pruning` | 1% | 10 | 18,068 | Passed |
+| `3785f48a` | `no_workers` | 0% | 7 | 17,827 | Passed |
+| `3785f48a` | `full_size` | 0% | 14 | 1,341 | Passed |
+| `3785f48a` | `five_nodes` | 0% | 4 | 20,806 | Passed |
+| `3785f48a` | `embedded` | 0% | 15 | 11,692 | Passed |
+| `3785f48a` | `slow_nodes` | 2% | 5 | 25,190 | Passed |
+| `3785f48a` | `evaluation` | 0% | 12 | 18,449 | Passed |
+| `3785f48a` | `archive` | 1% |  |  | **Stopped** at the end of the available time |
 
-**Without a result,** for lack of cores and time: `archive`, `embedded`, `embedded_disk`, `every_failpoint.cleanup`, `failed_writes.embedded`, `failed_writes.cluster`, `pin`, `channels`, `administration.nodes`, `administration.voters`, `administration.pruning`, `full_log_disk`, `firewalls.coordinator`, `sites.two`, `sites.three`, `sites.distant`, `slow_nodes`, `twelve_nodes`, `voters.six_losses`, `successive_losses`, `certificates`, `slow_disks`, `full_size`, `five_nodes`, `pruning`, `workers.embedded`, `workers.pruning`, `no_workers`, `evaluation`, `import`, `data_cap`, `future_clock.cluster`, `future_clock.embedded`, `erasure`, `overload`.
+**Without a result,** for lack of cores and time: `archive`, `embedded_disk`, `every_failpoint.cleanup`, `failed_writes.embedded`, `failed_writes.cluster`, `pin`, `administration.nodes`, `administration.voters`, `administration.pruning`, `full_log_disk`, `firewalls.coordinator`, `sites.two`, `sites.three`, `sites.distant`, `twelve_nodes`, `voters.six_losses`, `successive_losses`, `slow_disks`, `pruning`, `import`, `future_clock.cluster`, `future_clock.embedded`, `erasure`.
 
 ### The reproduction scripts of earlier releases' bugs
 
