@@ -241,6 +241,8 @@ By a tester (a model) who wrote none of the source. Every run is listed, with se
 
 **Without a result,** for lack of cores and time: `archive`, `embedded_disk`, `every_failpoint.cleanup`, `failed_writes.embedded`, `failed_writes.cluster`, `pin`, `administration.nodes`, `administration.voters`, `administration.pruning`, `full_log_disk`, `firewalls.coordinator`, `sites.two`, `sites.three`, `sites.distant`, `twelve_nodes`, `voters.six_losses`, `successive_losses`, `slow_disks`, `pruning`, `import`, `future_clock.cluster`, `future_clock.embedded`, `erasure`.
 
+`long_history` ran on `30511f1e` for 840 s of its 7,200, without steal time: 4 faults, 70,749 acknowledged updates, 12,515 versions and no violation. From the second fifth of the versions to the last, each node's memory grew by at most 3%.
+
 ### The reproduction scripts of earlier releases' bugs
 
 These are not in the repository. Of 156, 152 ran, four to seven at a time on four cores, with at most 2% steal time: 93 on `9a38dd47`, 35 on `8a53eda4`, 24 on `58ebb15c`. **148 passed.** The four that need the most cores did not run: 96 nodes, the burst of 150,000, the large model and the slow node.
