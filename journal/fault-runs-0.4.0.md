@@ -239,7 +239,13 @@ By a tester (a model) who wrote none of the source. Every run is listed, with se
 | `3785f48a` | `evaluation` | 0% | 12 | 18,449 | Passed |
 | `3785f48a` | `archive` | 1% |  |  | **Stopped** at the end of the available time |
 
-**Without a result,** for lack of cores and time: `archive`, `embedded_disk`, `every_failpoint.cleanup`, `failed_writes.embedded`, `failed_writes.cluster`, `pin`, `administration.nodes`, `administration.voters`, `administration.pruning`, `full_log_disk`, `firewalls.coordinator`, `sites.two`, `sites.three`, `sites.distant`, `twelve_nodes`, `voters.six_losses`, `successive_losses`, `slow_disks`, `pruning`, `import`, `future_clock.cluster`, `future_clock.embedded`, `erasure`.
+Sixteen more ran on `0998d574`, with 0 to 17% steal time:
+
+- **Passed:** `sites.two`, `sites.three`, `twelve_nodes`, `voters.six_losses`, `pin`, `pruning`, `import`, `failed_writes.embedded`, `embedded_disk`, `future_clock.cluster`, `future_clock.embedded`, `slow_disks`, `administration.nodes` and `administration.pruning`. In `voters.six_losses`, an acknowledgement took up to 53 s.
+- **Failed:** `sites.distant`, check 33, at 5% steal time. A site's loss stopped acknowledgements for 10.4 s, against a limit of 3 s.
+- **Stopped** by an outer timeout: `successive_losses`.
+
+**Without a result,** for lack of cores and time: `archive`, `every_failpoint.cleanup`, `failed_writes.cluster`, `administration.voters`, `full_log_disk`, `firewalls.coordinator` and `erasure`.
 
 `long_history` ran on `30511f1e` for 840 s of its 7,200, without steal time: 4 faults, 70,749 acknowledged updates, 12,515 versions and no violation. From the second fifth of the versions to the last, each node's memory grew by at most 3%.
 
