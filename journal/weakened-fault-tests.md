@@ -112,3 +112,17 @@ By a tester (a model) who wrote none of these changes. Changes of a path, added 
 | The planner invites only the node of a domain without a voter, up to four times | A change of the product. The test still requires that another node follows |
 | `test_batching.py`: shorter intervals at 50 and 100 uploads/s | A change of the product, with the same tolerance |
 | The recorder downloads each version before the load, for check 30 | This tester's own change. Another developer (a model) found that it only adds evidence |
+
+## The external recorder's new options (`67164efc`)
+
+By a reviewer (a model) who wrote none of this change. Judged from reading; nothing was run. **Not weakened:** a run without the new options has the same workload, commands and guarantees as before.
+
+| Change | Verdict |
+|---|---|
+| The operator waits 5 s for a status instead of 2 s, in every run | Not weakened. Here a status only supplies a rollback's target and the samples of check 44. A timeout skipped the rollback or the sample, and no check reads its duration. `/ready` keeps 2 s |
+| `--administrators` replaces the operator | A new mode, with the guarantees and tasks of `administration.nodes`. Like that scenario, it retires no keys (23), and has no random pauses or changes of `max_staleness` and the policy. So it adds to a default run, and does not replace one. Its `--validator-fraction` stays 0.03, against the scenario's 0.5 |
+| That mode removes guarantee 14 | Not weakened. `check` adds it if the fault log has a partition, as before |
+| `archive_outage` is matched as a substring of the kind | Not weakened. It selects the guarantee for more logs, and a check without evidence fails |
+| The kinds `lose_voter` and `lose_domain` add guarantees 37 and 33 | Stricter, with two gaps. Without `--failure-domains`, check 33 silently omits its bound of 3 s. And both checks read only faults of exactly that kind, so `lose_domain_b` beside `lose_domain` is not checked |
+
+The [two histories](separate-machines-0.4.0.md#the-first-history) of that mode do not list guarantee 33, so they checked the loss of a site only by the common guarantees.
