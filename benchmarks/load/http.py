@@ -5,15 +5,22 @@ as the server under test.
 """
 
 import asyncio
+import fcntl
 import random
+import socket
 import ssl
+import struct
 import sys
+import termios
 from collections.abc import Callable, Sequence
+from contextlib import suppress
 from dataclasses import dataclass, field
 from typing import Any, cast
 from urllib.parse import urlsplit
 
 import httptools
+
+from benchmarks.load.failover import Watchdog
 
 BodyConsumer = Callable[[bytes], object]
 
@@ -54,6 +61,7 @@ class HttpConnection(asyncio.Protocol):
         self._future: asyncio.Future[Response] | None = None
         self._consume_body: BodyConsumer | None = None
         self._early_data = b""
+        self._transfer_count = 0  # Reads, and paced writes.
 
     def connection_made(self, transport: asyncio.BaseTransport) -> None:
         self._transport = cast(asyncio.Transport, transport)
@@ -62,6 +70,7 @@ class HttpConnection(asyncio.Protocol):
         self._fail(ConnectionResetError(f"the server closed the connection: {error}"))
 
     def data_received(self, data: bytes) -> None:
+        self._transfer_count += 1
         if self._future is None:  # An overloaded server refuses a connection before its request.
             self._early_data += data
         else:
@@ -70,6 +79,23 @@ class HttpConnection(asyncio.Protocol):
     def close(self) -> None:
         self.is_reusable = False
         self._transport.abort()
+
+    def reset(self) -> None:
+        """Close, and discard the send queue, which would compete with the next attempt."""
+        linger = struct.pack("ii", 1, 0)
+        with suppress(OSError, ValueError, AttributeError):  # The socket has been closed.
+            self._get_socket().setsockopt(socket.SOL_SOCKET, socket.SO_LINGER, linger)
+        self.close()
+
+    def measure_progress(self) -> object:
+        """Return a value that changes whenever the network delivers bytes in either direction."""
+        queue_length = b""
+        with suppress(OSError, ValueError, AttributeError):  # The socket has been closed.
+            queue_length = fcntl.ioctl(self._get_socket().fileno(), termios.TIOCOUTQ, bytes(4))
+        return self._transfer_count, queue_length
+
+    def _get_socket(self) -> socket.socket:
+        return cast(socket.socket, self._transport.get_extra_info("socket"))
 
     async def send_request(
         self, request: Request, host: str, consume_body: BodyConsumer | None, timeout_seconds: float
@@ -140,6 +166,7 @@ class HttpConnection(asyncio.Protocol):
         def write_chunk() -> None:
             if self.is_reusable:
                 self._transport.write(chunks.pop())
+                self._transfer_count += 1
                 if chunks:
                     self._schedule_chunk(chunks, time_seconds, rate)
                 else:
@@ -181,6 +208,24 @@ class ConnectionPool:
         self._is_loopback = sys.platform == "linux" and self._host == "127.0.0.1"
         self._idle_connections: list[HttpConnection] = []
         self._loop = asyncio.get_running_loop()
+        self._probe: asyncio.Task[bool] | None = None
+        self._probe_connections: list[HttpConnection] = []
+
+    def check_readiness(self, timeout_seconds: float) -> asyncio.Task[bool]:
+        """Return the probe in progress. Devices share it, as clients with one session do."""
+        if self._probe is None or self._probe.done():
+            self._probe = asyncio.create_task(self._probe_node(timeout_seconds))
+        return self._probe
+
+    async def _probe_node(self, timeout_seconds: float) -> bool:
+        try:
+            async with asyncio.timeout(timeout_seconds):
+                response = await self.send_request(
+                    Request("GET", "/ready"), timeout_seconds, None, self._probe_connections
+                )
+        except OSError:
+            return False
+        return response.status < 500
 
     async def send_request(
         self,
@@ -189,18 +234,21 @@ class ConnectionPool:
         consume_body: BodyConsumer | None = None,
         own_connections: list[HttpConnection] | None = None,
         resumption: TlsResumption | None = None,
+        watchdog: Watchdog | None = None,
     ) -> Response:
         """With `own_connections`, the idle connections are those instead of the shared ones."""
         idle_connections = self._idle_connections if own_connections is None else own_connections
         connection = self._pop_idle_connection(idle_connections)
         connection = connection or await self._connect(timeout_seconds, resumption)
+        if watchdog is not None:
+            watchdog.measure_progress = connection.measure_progress
         self.active_count += 1
         try:
             response = await connection.send_request(
                 request, self._host, consume_body, timeout_seconds
             )
         except BaseException:
-            connection.close()
+            connection.reset()
             raise
         finally:
             self.active_count -= 1

@@ -9,12 +9,14 @@ import ssl
 import struct
 import time
 from collections.abc import Callable
-from dataclasses import dataclass
+from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 
 import msgspec
 import xxhash
 
+from benchmarks.load.failover import POLICY, FailoverTimeout, Watchdog
 from benchmarks.load.http import (
     BodyConsumer,
     ConnectionPool,
@@ -25,15 +27,13 @@ from benchmarks.load.http import (
 )
 from benchmarks.load.results import CheckFailedError, LoadResult
 from benchmarks.load.traffic import Payload
+from fedpace.client.retry import RetrySchedule, TransientError
 from fedpace.deployment.connection import load_connection
 from fedpace.protocol import messages
 from fedpace.protocol.messages import CheckIn, Receipt, Refusal
 from fedpace.protocol.reasons import RETRYABLE_STATUSES
 
-_REQUEST_TIMEOUT_SECONDS = 30.0
 _RETRY_DEADLINE_SECONDS = 300.0
-_FIRST_BACKOFF_SECONDS = 0.01
-_MAX_BACKOFF_SECONDS = 2.0
 _AUDIT_CONCURRENCY = 32
 _AUDIT_POLL_SECONDS = 0.2
 _RESOLUTION_DEADLINE_SECONDS = 120.0
@@ -54,6 +54,7 @@ class Device:
     # The device's own connection, to the node at `node_index`. None: it uses shared connections.
     connections: list[HttpConnection] | None = None
     resumption: TlsResumption | None = None  # None: every handshake is a full one.
+    failover_timeout: FailoverTimeout = field(default_factory=FailoverTimeout)
 
     def close_connections(self) -> None:
         while self.connections:
@@ -79,7 +80,7 @@ class LoadSession:
         self._highest_version = 0
         self._checksums: dict[str, int] = {}
         self._acknowledgements = bytearray()
-        self.makes_retries, self.timeout_seconds = True, _REQUEST_TIMEOUT_SECONDS
+        self.makes_retries, self.timeout_seconds = True, POLICY.idle_timeout_seconds
         self.random = random.Random(seed)
         self.result = LoadResult()
 
@@ -208,37 +209,55 @@ class LoadSession:
         request: Request,
         start_attempt: Callable[[], BodyConsumer] | None = None,
     ) -> Response:
-        timeout_seconds = self.timeout_seconds
-        timeout_seconds += sum(map(len, request.body)) / (request.bytes_per_second or math.inf)
-        deadline_seconds = self.get_time() + _RETRY_DEADLINE_SECONDS
-        backoff_seconds = _FIRST_BACKOFF_SECONDS
-        while self.get_time() < deadline_seconds:
-            delay_seconds = self.random.random() * backoff_seconds
+        """Retry on the shipped client's schedule, through the nodes in either direction."""
+        start_seconds, node_count = self.get_time(), len(self._pools)
+        schedule, step, position = None, 0, 0
+        while self.get_time() < start_seconds + _RETRY_DEADLINE_SECONDS:
             try:
-                response = await self._pools[device.node_index].send_request(
-                    request,
-                    timeout_seconds,
-                    start_attempt() if start_attempt else None,
-                    device.connections,
-                    device.resumption,
-                )
+                response = await self._send_attempt(device, request, start_attempt)
             except OSError as error:
-                cause = type(error).__name__
+                failure = TransientError(type(error).__name__)
             else:
                 if response.status not in RETRYABLE_STATUSES:
                     return response
                 refusal = _REFUSAL_DECODER.decode(response.body)
-                cause, delay_seconds = refusal.reason, refusal.retry_after_seconds or delay_seconds
+                failure = TransientError(
+                    refusal.reason,
+                    reason=refusal.reason,
+                    retry_after_seconds=refusal.retry_after_seconds or 0.0,
+                )
             device.close_connections()
             if not self.makes_retries:
-                raise AttemptFailedError(cause)
-            self.result.add_count(f"retry_after_{cause}_count")
-            # A random other node, so that a dead node's share is spread evenly.
-            step = self.random.randint(1, max(1, len(self._pools) - 1))
-            device.node_index = (device.node_index + step) % len(self._pools)
-            backoff_seconds = min(2 * backoff_seconds, _MAX_BACKOFF_SECONDS)
+                raise AttemptFailedError(str(failure))
+            self.result.add_count(f"retry_after_{failure}_count")
+            if schedule is None:
+                schedule = RetrySchedule(POLICY, node_count, self.random)
+                step = self.random.choice((-1, 1))
+            position, delay_seconds = schedule.schedule_retry(
+                position, failure, self.get_time() - start_seconds
+            )
+            device.node_index = (device.node_index + step) % node_count
             await asyncio.sleep(delay_seconds)
-        raise CheckFailedError(f"{request.method} {request.path} had no final response: {cause}")
+        raise CheckFailedError(f"{request.method} {request.path} had no final response: {failure}")
+
+    async def _send_attempt(
+        self, device: Device, request: Request, start_attempt: Callable[[], BodyConsumer] | None
+    ) -> Response:
+        pool, node_count = self._pools[device.node_index], len(self._pools)
+        transfer_seconds = sum(map(len, request.body)) / (request.bytes_per_second or math.inf)
+        consume_body = start_attempt() if start_attempt else None
+        send_request = partial(
+            pool.send_request,
+            request,
+            self.timeout_seconds + transfer_seconds,
+            consume_body,
+            device.connections,
+            device.resumption,
+        )
+        if node_count == 1 or not self.makes_retries:
+            return await send_request()
+        watchdog = Watchdog(device.failover_timeout, node_count, pool.check_readiness)
+        return await watchdog.run_attempt(send_request(watchdog))
 
 
 def _require_success(request: Request, response: Response) -> bytes:

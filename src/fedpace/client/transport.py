@@ -132,7 +132,12 @@ class Transport:
         self._check_in_backoff = DataCapBackoff(self._policy, len(self._urls))
         self.transfer_backoff = DataCapBackoff(self._policy, len(self._urls))
         self._on_retry = on_retry
-        self._node_index = random.randrange(len(self._urls))
+        # Half of the clients rotate backwards, or one node would get a dead node's whole share.
+        is_reversed, self._node_index = divmod(
+            random.randrange(2 * len(self._urls)), len(self._urls)
+        )
+        if is_reversed:
+            self._urls.reverse()
 
     async def close(self) -> None:
         """Close the connections, unless the session belongs to the caller."""
