@@ -15,7 +15,7 @@ from fedpace.server.redundancy.voter_planner import Observation
 ABSENT = Observation(absent_seconds=100, not_voting_seconds=100)
 
 
-def create_manager(voter_names, reachable_names, *, is_stopped=False, domains="abcde"):
+def create_manager(voter_names, reachable_names, *, domains="abcde"):
     """The nodes are a to e, of which c is absent. The manager is that of a."""
     members = {
         name: Member(name, name, 1, 2, failure_domain=domain)
@@ -34,21 +34,17 @@ def create_manager(voter_names, reachable_names, *, is_stopped=False, domains="a
     )
     supervisor.client.list_reachable_names.side_effect = lambda name: list(reachable_names[name])
     manager = voter_manager.VoterManager(
-        replica, supervisor, Mock(is_stopped=lambda _: is_stopped, has_answered=lambda _: True)
+        replica, supervisor, Mock(is_stopped=lambda _: False, has_answered=lambda _: True)
     )
     manager._working_names = ["a", "b"]
     manager._observations = dict.fromkeys("abde", Observation(100)) | {"c": ABSENT}
     return manager, supervisor
 
 
-@pytest.mark.parametrize(
-    ("is_stopped", "expected_calls"),
-    [(True, ["remove_voter"]), (False, ["unblock_streams", "remove_voter"])],
-)
-async def test_silent_voter_is_removed_once_no_write_to_it_blocks(is_stopped, expected_calls):
-    manager, supervisor = create_manager("abc", {"a": "b", "b": "a"}, is_stopped=is_stopped)
+async def test_voter_that_neither_other_reaches_is_removed():
+    manager, supervisor = create_manager("abc", {"a": "b", "b": "a"})
     await manager._make_next_change()
-    assert [call[0] for call in supervisor.changes.method_calls] == expected_calls
+    assert [call[0] for call in supervisor.changes.method_calls] == ["remove_voter"]
 
 
 @pytest.mark.parametrize(

@@ -32,7 +32,7 @@ def create_planner(
     ("layout", "is_stopped", "is_shutting_down", "timeout_seconds"),
     [
         ("ABC", True, False, 5),
-        ("ABCb", False, False, 10),
+        ("ABCb", False, False, 15),
         ("ABC", False, False, 300),
         ("ABC", False, True, 2),
     ],

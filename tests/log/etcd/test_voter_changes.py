@@ -7,7 +7,8 @@ import signal
 import pytest
 
 from fedpace.errors import UnavailableError
-from fedpace.log.etcd import membership
+from fedpace.log.etcd import keyspace, membership
+from fedpace.log.etcd.gateway import RangeResponse
 from fedpace.log.etcd.roster import create_roster, read_roster_file, write_roster_file
 from fedpace.log.ledger_log import Manifest
 from tests.support.etcd_cluster import NAMES, EtcdCluster, create_voter
@@ -81,6 +82,24 @@ async def test_pair_with_an_empty_disk_starts_once_the_others_are_declared_lost(
     path.write_text("node3, node5\r\n")
     await cluster.verify_recovery(["node1", "node2"])
     assert not path.exists()
+
+
+async def test_pair_commits_during_the_removal_of_a_member_whose_stream_is_full(cluster):
+    """The leader's write to the paused member blocks for 5 s, and a barrier's timeout is 3 s."""
+    leader_name = await cluster.find_leader()
+    silent_name, follower_name = (name for name in NAMES if name != leader_name)
+    cluster.signal_nodes(signal.SIGSTOP, silent_name)
+    request = {"key": bytes(1 << 19)}  # It deletes nothing. 8 MiB exceed both socket buffers.
+    leader = cluster.voters[leader_name]
+    for _ in range(16):
+        await cluster.gateway.call(leader, "kv/deleterange", request, RangeResponse)
+    removal = asyncio.create_task(cluster.remove_voter(silent_name))
+    while not removal.done():
+        for name in (leader_name, follower_name):
+            await keyspace.commit_barrier(cluster.gateway, cluster.voters[name])
+        await asyncio.sleep(0.05)
+    await removal
+    await cluster.verify_recovery(sorted([leader_name, follower_name]))
 
 
 async def test_concurrent_removals_leave_two_voters(cluster):

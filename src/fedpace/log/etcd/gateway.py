@@ -186,6 +186,15 @@ class Gateway:
             )
         return False
 
+    async def wait_for_body(self, url: URL, headers: dict[str, str]) -> None:
+        """Return once the response has data or has ended, and close it. There is no timeout."""
+        try:
+            context = self._context.get_current()
+            async with self._get_session().get(url, headers=headers, ssl=context) as response:
+                await response.content.readany()
+        except (aiohttp.ClientError, OSError) as error:
+            raise UnavailableError(f"etcd at {url} failed: {error}") from error
+
     async def watch_key(self, voter: Member, key: bytes) -> AsyncGenerator[WatchResponse, None]:
         """Yield the changes of `key` from now on, until the member ends the stream."""
         url = get_client_url(voter) / "v3/watch"

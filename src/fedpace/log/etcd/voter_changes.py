@@ -23,12 +23,10 @@ from fedpace.log.etcd.gateway import Gateway
 from fedpace.log.etcd.membership import EtcdMember
 from fedpace.log.etcd.roster import Change, Roster, VoterState, create_roster
 from fedpace.log.etcd.roster_tracker import RosterTracker
+from fedpace.log.etcd.streams import close_streams
 from fedpace.runtime.failpoints import reach_failpoint
 
 _Result = TypeVar("_Result")
-
-# Above etcd's timeout of 5 s for a write to another member.
-_STREAM_TIMEOUT_SECONDS = 5.5
 
 _logger = structlog.get_logger()
 
@@ -177,16 +175,6 @@ class VoterChanges:
             if voter and await membership.find_leader(self._gateway, [voter, *others]) == voter:
                 await membership.swap_leader(self._gateway, [voter, others[0]])
 
-    async def unblock_streams(self, pair: Sequence[Member]) -> None:
-        """Call it before the removal of a silent member, which could otherwise stop all commits.
-
-        etcd applies a removal only once its writes to that member have returned. The leader's
-        heartbeats fill the socket's buffer, and that write then blocks until its timeout. The
-        follower has written almost nothing, so it leads while the leader's writes time out.
-        """
-        await membership.swap_leader(self._gateway, pair)
-        await asyncio.sleep(_STREAM_TIMEOUT_SECONDS)
-
     async def add_learner(self, settled: Membership, voter: Member, pair: Sequence[Member]) -> int:
         """Return the new member's ID. `settled` is the result of `isolate_pair` for `pair`."""
         member_id = await membership.add_learner(self._gateway, pair[0], voter)
@@ -245,6 +233,7 @@ class VoterChanges:
         voters = [voter for voter in self._rosters.list_voters() if not member.belongs_to(voter)]
         if not voters:
             raise UnavailableError(f"no voter remains beside {member} in {current.members}")
+        await close_streams(self._gateway, filter(current.is_voting, voters), member.id)
         try:
             await membership.remove_member(self._gateway, voters[0], member.id)
         except UnavailableError:  # Another node may have removed it first.

@@ -168,12 +168,6 @@ class VoterManager:
         if removal.name in self._working_names:
             await self._client.release_voter(removal.name)
             await self._changes.move_leadership_from(removal.name)
-        elif not self._monitor.is_stopped(removal.name):
-            await self._check_remaining_voters(removal)
-            voters = self._client.voters.values()
-            await self._changes.unblock_streams(
-                [item for item in voters if item.name != removal.name]
-            )
         await self._remove_voter(planner, removal)
 
     async def _remove_voter(self, planner: VoterPlanner, removal: Removal) -> None:

@@ -16,8 +16,7 @@ from fedpace.log.etcd.roster import VoterState
 # A node whose process has ended rejoins with an empty member anyway, so its removal costs nothing.
 _STOPPED_TIMEOUT_SECONDS = 5.0
 # A node that is only cut off loses its data with its vote, and cannot stand in for a second voter.
-# Its removal then takes another 5 s, during which it can still return.
-_UNREACHABLE_TIMEOUT_SECONDS = 10.0
+_UNREACHABLE_TIMEOUT_SECONDS = 15.0
 # Without a successor, its removal only lets the other two restart after a crash. If it returns in
 # this time instead, as after most pauses and partitions, it can stand in for either at once.
 _NO_SUCCESSOR_TIMEOUT_SECONDS = 300.0
