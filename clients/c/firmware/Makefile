@@ -31,7 +31,7 @@ $(BUILD_DIRECTORY)/mbedtls/%.o: $(MBEDTLS_DIRECTORY)/library/%.c ../mbedtls/mini
 	@$(CROSS_PREFIX)gcc $(TARGET_FLAGS) -c $< -o $@
 
 $(MBEDTLS_DIRECTORY)/library:
-	$(error MBEDTLS_DIRECTORY=$(MBEDTLS_DIRECTORY) has no Mbed TLS; see docs/guides/c-client.md)
+	$(error MBEDTLS_DIRECTORY=$(MBEDTLS_DIRECTORY) has no Mbed TLS; see README.md)
 
 $(BUILD_DIRECTORY)/sanitized/meter: board_posix.c $(SOURCES) $(HEADERS)
 	@mkdir -p $(@D)

@@ -1,4 +1,4 @@
-"""Run the reference firmware, act as its modem, and print its events. See docs/guides/c-client.md.
+"""Run the reference firmware, act as its modem, and print its events. See README.md.
 
 The modem only relays TCP: TLS ends in the firmware. modem.c describes the serial protocol.
 """

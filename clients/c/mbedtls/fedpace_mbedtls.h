@@ -1,4 +1,4 @@
-/* The client's TLS, SHA-256, random and signature callbacks on Mbed TLS. See docs/guides/c-client.md. */
+/* The client's TLS, SHA-256, random and signature callbacks on Mbed TLS. See ../firmware/README.md. */
 #ifndef FEDPACE_MBEDTLS_H
 #define FEDPACE_MBEDTLS_H
 
