@@ -82,6 +82,7 @@ Each file records one design decision: the problem, every option with its number
 - [The promises of release 0.4.0, against the checks of recorded histories](promise-check-0.4.0.md)
 - [The HTTP server](http-server.md)
 - [The ledger log](ledger-log.md)
+- [The length of the manual](manual-length.md)
 - [The policy's task suite and its baselines](policy-suite.md)
 - [The process fleet](process-fleet.md)
 - [The schema digest](schema-digest.md)

@@ -1,6 +1,7 @@
-"""Runs the Python examples of docs/guides/python-client.md, and the PyTorch example."""
+"""Runs the example of docs/guides/python-client.md, and the client programs in examples/."""
 
 import re
+import runpy
 import subprocess
 import sys
 
@@ -25,8 +26,7 @@ def test_documented_device_gets_a_receipt(start_cluster, tmp_path):
 
 
 def test_documented_calls_upload_an_update(start_cluster):
-    page = (REPOSITORY_DIRECTORY / "docs/guides/python-client.md").read_text(encoding="utf-8")
-    exec(re.findall(r"```python\n(.*?)```", page, re.DOTALL)[1], namespace := {})
+    namespace = runpy.run_path(REPOSITORY_DIRECTORY / "examples/manual_calls.py")
     connection = start_cluster(settings=FAST_SETTINGS).connection
     results = iter([(96, 0.5)])
     with open_device(connection, "meter") as client:

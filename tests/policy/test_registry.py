@@ -1,4 +1,3 @@
-import re
 from pathlib import Path
 
 import pytest
@@ -9,14 +8,12 @@ from fedpace.policy.interface import PolicySpec
 from fedpace.policy.registry import create_policy
 from tests.policy.driver import PolicyDriver
 
-PAGE_PATH = Path(__file__).parents[2] / "docs/guides/policies.md"
+EXAMPLES_DIRECTORY = Path(__file__).parents[2] / "examples"
 
 
-def test_documented_policy_loads_by_import_path(tmp_path, monkeypatch):
-    source = re.search(r"```python\n(.*?)```", PAGE_PATH.read_text(), re.DOTALL)[1]
-    (tmp_path / "documented_policy.py").write_text(source)
-    monkeypatch.syspath_prepend(tmp_path)
-    driver = PolicyDriver("documented_policy:SampleWeightedMean", [0], buffer_size=2)
+def test_documented_policy_loads_by_import_path(monkeypatch):
+    monkeypatch.syspath_prepend(EXAMPLES_DIRECTORY)
+    driver = PolicyDriver("custom_policy:SampleWeightedMean", [0], buffer_size=2)
     result = driver.apply_updates([[4], [8]], staleness=[0, 1], sample_count=[3, 1])
     assert_allclose(result.parameters, [0.75 * 4 + 0.25 * 8 / 2])
     assert result.pace.buffer_size == result.state["update_count"] == 2
