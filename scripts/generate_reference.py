@@ -111,19 +111,14 @@ def format_commands(command: Any, path: str) -> Iterator[str]:
         for name, subcommand in sorted(command.commands.items()):
             yield from format_commands(subcommand, f"{path} {name}".strip())
         return
-    words, options = [path], []
+    words = [path]
     for parameter in command.params:
-        if parameter.param_type_name == "option":
-            if not parameter.hidden:
-                # A flag that is on by default is listed by the name that turns it off.
-                names = parameter.secondary_opts if parameter.default is True else parameter.opts
-                options.append(f"`{names[0]}`")
-        else:
+        if parameter.param_type_name != "option":
             name = parameter.metavar or parameter.name.upper()
             name += "..." if parameter.nargs < 0 and not name.endswith("...") else ""
             words.append(name if parameter.required or name[0] == "[" else f"[{name}]")
     summary = " ".join(command.help.split("\n\n")[0].split())
-    yield f"- `{' '.join(words)}`: {summary} {' '.join(options)}".rstrip()
+    yield f"- `{' '.join(words)}`: {summary}"
 
 
 def build_pages() -> dict[str, str]:
@@ -131,7 +126,7 @@ def build_pages() -> dict[str, str]:
     pages = {
         "commands.md": [
             "# Commands",
-            "Run each as `fedpace COMMAND`; `--help` explains the options listed after it. "
+            "Run each as `fedpace COMMAND`; `--help` explains its options. Reports take `--json`. "
             "Destructive commands ask first, unless given `--yes`.",
             "\n".join(format_commands(typer.main.get_command(create_app()), "")),
         ],
@@ -146,7 +141,7 @@ def build_pages() -> dict[str, str]:
             *format_sections(Settings),
             "## Options of the default policy",
             "Their keys start with `policy.options`.",
-            format_fields(Options),
+            format_fields(Options, omitted=("untrained_start",)),  # Only `fedpace-3` reads it.
             "## Options of the baselines",
             "These are `fedbuff`'s. `fedasync` lacks the last three, and has a `buffer_size` of 1 "
             "and a `learning_rate` of 0.6.",

@@ -27,7 +27,7 @@ def test_walkthrough_prints_the_documented_output(tmp_path, monkeypatch):
     with LocalCluster(Path(*serve_command[2:])):
         output = subprocess.check_output(["sh", "-eu", "-c", script], text=True, timeout=120)
 
-    assert len(steps) == 10
+    assert len(steps) == 9
     for (commands, expected), actual in zip(steps, output.split(SEPARATOR)[:-1], strict=True):
         expected, actual = (re.sub(r"\s", "", text) for text in (expected, actual))
         is_match = doctest.OutputChecker().check_output(expected, actual, doctest.ELLIPSIS)
