@@ -1,6 +1,8 @@
 """The administrator's client against nodes with fixed answers."""
 
 import contextlib
+import random
+import socket
 
 import msgspec
 import pytest
@@ -10,6 +12,7 @@ from fedpace.client.admin import AdminClient
 from fedpace.client.retry import RetryPolicy
 from fedpace.errors import UnavailableError
 from fedpace.protocol.admin_messages import ClusterStatus
+from tests.support.protocol_vectors import format_response
 
 
 @contextlib.asynccontextmanager
@@ -60,3 +63,17 @@ async def test_drain_fails_if_no_node_has_a_quorum():
     async with create_client((False, 4, 0)) as client:
         with pytest.raises(UnavailableError, match="node=node1 has no quorum"):
             await client.wait_until_drained()
+
+
+@pytest.mark.parametrize("probe_order", [[0, 1], [1, 0]])
+async def test_first_request_avoids_a_silent_node(nodes, probe_order, monkeypatch):
+    monkeypatch.setattr(random, "randrange", lambda _: 0)
+    monkeypatch.setattr(random, "sample", lambda *_: probe_order)
+    monkeypatch.setattr("fedpace.client.transport._SELECTION_INTERVAL_SECONDS", 2.0)
+    nodes.responses.append(format_response(200, "[]"))
+    policy = RetryPolicy(deadline_seconds=0, failover_seconds=5)  # It allows only one attempt.
+    with socket.create_server(("127.0.0.1", 0)) as silent:
+        urls = [f"http://127.0.0.1:{silent.getsockname()[1]}", nodes.urls[0]]
+        async with AdminClient(urls, "model", "token", retry_policy=policy) as client:
+            await client.select_ready_node()
+            assert await client.list_events() == []

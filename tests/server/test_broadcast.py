@@ -13,7 +13,7 @@ from fedpace.server.ingest.spool import Spool
 from fedpace.server.ingest.spool_files import SpoolFiles
 from fedpace.server.replica import broadcast
 from fedpace.server.replica.broadcast import Broadcast
-from fedpace.server.status.cluster import StatusCollector
+from fedpace.server.status.cluster import StatusCollector, _list_silent_names
 from fedpace.transport.channel import Channel
 
 
@@ -92,6 +92,32 @@ async def test_other_queries_always_ask_a_silent_member():
     peer = Peer()
     query = peer.broadcast.register_query("test", lambda _: asyncio.sleep(0, b""), int, bytes)
     assert [await peer.count_calls(lambda: query(0)) for _ in range(2)] == [5, 5]
+
+
+@pytest.mark.parametrize(
+    ("silent_nodes", "is_awaited"),
+    [
+        ([["node3"], ["node3"]], False),
+        ([None, ["node3"]], False),
+        ([["node3"], []], True),
+        ([None, None], True),
+    ],
+)
+async def test_status_awaits_a_node_unless_no_voter_reaches_it(
+    silent_nodes, is_awaited, monkeypatch
+):
+    monkeypatch.setattr(broadcast, "SILENT_TIMEOUT_SECONDS", 0)
+    first, second = (SimpleNamespace(silent_nodes=names) for names in silent_nodes)
+    late_answer = asyncio.get_running_loop().create_future()
+    calls = {"node1": asyncio.sleep(0, first), "node2": asyncio.sleep(0, second)}
+    calls["node3"] = late_answer
+    query = asyncio.create_task(broadcast._collect_answers(calls, _list_silent_names, "node1"))
+    for _ in range(20):
+        await asyncio.sleep(0)
+    assert query.done() != is_awaited
+    if is_awaited:
+        late_answer.set_result(first)
+    assert await query == {"node1": first, "node2": second, "node3": first if is_awaited else None}
 
 
 async def test_status_awaits_a_distant_node(monkeypatch):

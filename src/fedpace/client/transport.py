@@ -38,6 +38,7 @@ from fedpace.protocol.reasons import RETRYABLE_STATUSES, RefusedError
 _Result = TypeVar("_Result")
 
 _POLL_COUNT = 8  # The times that a body's send queue is read within the failover time.
+_SELECTION_PROBE_COUNT, _SELECTION_INTERVAL_SECONDS = 5, 0.2
 _NO_TIMEOUT = aiohttp.ClientTimeout()
 # OpenSSL's X509_V_ERR_CERT_NOT_YET_VALID and X509_V_ERR_CERT_HAS_EXPIRED.
 _CERTIFICATE_TIME_CODES = (9, 10)
@@ -150,6 +151,26 @@ class Transport:
             await asyncio.gather(*probes, return_exceptions=True)
             await self._session.close()
             self._session = None
+
+    async def select_ready_node(self) -> None:
+        """Probe one more node in each interval, and continue at the first that is ready, if any."""
+        node_count = len(self._urls)
+        indexes = random.sample(range(node_count), min(node_count, _SELECTION_PROBE_COUNT))
+        probes: dict[asyncio.Task[bool], int] = {}
+        try:
+            for index in indexes if node_count > 1 else ():
+                probes[asyncio.create_task(self._check_readiness(self._urls[index]))] = index
+                finished, _ = await asyncio.wait(
+                    probes, timeout=_SELECTION_INTERVAL_SECONDS, return_when=asyncio.FIRST_COMPLETED
+                )
+                for probe in finished:
+                    finished_index = probes.pop(probe)
+                    if probe.result():
+                        self._node_index = finished_index
+                        return
+        finally:
+            for probe in probes:
+                probe.cancel()
 
     def is_outage(self, error: FedpaceError) -> bool:
         """A foreign answer or certificate at URLs that have worked is one, as behind a portal."""

@@ -15,7 +15,7 @@ import tomli_w
 
 from fedpace.client.connections import create_ssl_context
 from fedpace.deployment.credentials import TOKEN_FILE_NAMES, TokenIssuer
-from fedpace.deployment.ports import is_port_listening
+from fedpace.deployment.ports import is_any_port_listening
 from fedpace.deployment.private_files import write_private_file
 from fedpace.errors import InputError
 from fedpace.files.toml_files import read_toml
@@ -126,7 +126,7 @@ class Connection:
         return addresses
 
     def is_any_node_listening(self) -> bool:
-        return any(is_port_listening(*address) for address in self.list_addresses())
+        return is_any_port_listening(self.list_addresses())
 
     def save_file(self) -> None:
         content: dict[str, object] = {"model_name": self.model_name, "nodes": self.node_urls}

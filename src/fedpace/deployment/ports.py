@@ -2,8 +2,11 @@
 
 import collections
 import errno
+import queue
 import random
 import socket
+import threading
+from collections.abc import Sequence
 
 from fedpace.errors import UnavailableError
 
@@ -45,6 +48,18 @@ def is_port_listening(host: str, port: int) -> bool:
     except (OSError, ValueError):
         return False
     return True
+
+
+def is_any_port_listening(addresses: Sequence[tuple[str, int]]) -> bool:
+    """Probe all `addresses` at once. No silent host delays the result, or the process's exit."""
+    results = queue.SimpleQueue[bool]()
+
+    def probe_address(host: str, port: int) -> None:
+        results.put(is_port_listening(host, port))
+
+    for address in addresses:
+        threading.Thread(target=probe_address, args=address, daemon=True).start()
+    return any(results.get() for _ in addresses)
 
 
 def _is_port_free(port: int) -> bool:

@@ -68,6 +68,7 @@ def call_admin_api(
 
     async def run_call() -> _Result:
         async with create_admin_client(connection, read_only=read_only) as client:
+            await client.select_ready_node()
             return await call(client)
 
     return asyncio.run(run_call())

@@ -52,6 +52,8 @@ class NodeStatus(msgspec.Struct, kw_only=True):
     is_voting: bool | None = None
     roster: tuple[int, list[str]] | None = None  # The epoch and the voters that the node knows.
     unreachable_voters: list[str] = []  # Those that did not answer this voter for this status.
+    # Those whose last heartbeat from this voter failed. None: no voter, or before 0.4.0.
+    silent_nodes: list[str] | None = None
 
 
 class StalenessSummary(msgspec.Struct, frozen=True):

@@ -51,7 +51,7 @@ async def test_voter_with_one_unreachable_port_is_listed(cluster: EtcdCluster, p
         stack.push_async_callback((peer_client := PeerClient(cluster.tls)).close)
         client = GateClient("node1", list(voters.values()), peer_client, {})
         monitor = HealthMonitor(SimpleNamespace(voter=voters["node1"]), cluster.gateway, client)
-        assert await monitor.list_unreachable_voters(30) == ["node2"]
+        assert await monitor.list_unreachable_voters(lambda _: 30) == ["node2"]
 
 
 async def test_etcd_of_a_rejoining_voter_is_not_awaited():
@@ -62,7 +62,7 @@ async def test_etcd_of_a_rejoining_voter_is_not_awaited():
     client = SimpleNamespace(get_other_voters=lambda: [other], read_status=read_status)
     gateway = SimpleNamespace(send_request=lambda *_, **__: asyncio.Event().wait())
     monitor = HealthMonitor(SimpleNamespace(voter=None), gateway, client)
-    assert await asyncio.wait_for(monitor.list_unreachable_voters(3600), 60) == []
+    assert await asyncio.wait_for(monitor.list_unreachable_voters(lambda _: 3600), 60) == []
 
 
 async def test_unreachable_client_ports_cause_no_cold_start(cluster: EtcdCluster):

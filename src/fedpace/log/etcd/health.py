@@ -3,6 +3,7 @@
 import asyncio
 import contextlib
 import itertools
+from collections.abc import Callable
 
 import structlog
 from yarl import URL
@@ -84,11 +85,14 @@ class HealthMonitor:
             )
         ]
 
-    async def list_unreachable_voters(self, timeout_seconds: float) -> list[str]:
-        """Return the other voters whose supervisor or running etcd does not answer this node."""
+    async def list_unreachable_voters(self, get_timeout: Callable[[str], float]) -> list[str]:
+        """Return the other voters whose supervisor or running etcd does not answer this node.
+
+        `get_timeout` returns the seconds to wait for the voter of that name.
+        """
 
         async def is_unreachable(other: Member) -> bool:
-            url = get_peer_url(other) / "version"
+            url, timeout_seconds = get_peer_url(other) / "version", get_timeout(other.name)
             probe = asyncio.create_task(
                 self._gateway.send_request("GET", url, timeout_seconds=timeout_seconds)
             )

@@ -222,8 +222,8 @@ class EtcdSupervisor:
         """Return whether the member failed its latest health check, and still commits nothing."""
         return self._health.has_failed_check and not await self.check_member_commits()
 
-    async def list_unreachable_voters(self, timeout_seconds: float) -> list[str]:
-        return await self._health.list_unreachable_voters(timeout_seconds)
+    async def list_unreachable_voters(self, get_timeout: Callable[[str], float]) -> list[str]:
+        return await self._health.list_unreachable_voters(get_timeout)
 
     async def run(self) -> None:
         """Supervise etcd until cancelled. InputError means that a voter lacks it or its ports."""

@@ -3,7 +3,7 @@
 import asyncio
 import math
 import time
-from collections.abc import Awaitable, Callable
+from collections.abc import Awaitable, Callable, Collection, Mapping
 from typing import TypeVar
 
 from fedpace.errors import UnavailableError
@@ -16,6 +16,29 @@ from fedpace.transport.peers import PeerClient, PeerServer
 
 _Query = TypeVar("_Query")
 _Answer = TypeVar("_Answer")
+
+# For a member whose heartbeats fail. It may have returned since the last one.
+SILENT_TIMEOUT_SECONDS = 0.5
+
+
+async def _collect_answers(
+    calls: Mapping[str, Awaitable[_Answer | None]],
+    list_silent_names: Callable[[list[_Answer]], Collection[str]],
+    own_name: str,
+) -> dict[str, _Answer | None]:
+    tasks = {name: asyncio.ensure_future(call) for name, call in calls.items()}
+    try:
+        await asyncio.wait(tasks.values(), timeout=SILENT_TIMEOUT_SECONDS)
+        while True:
+            results = {name: task.result() for name, task in tasks.items() if task.done()}
+            answers = [result for result in results.values() if result is not None]
+            pending = {name: task for name, task in tasks.items() if name not in results}
+            if own_name not in pending and set(pending) <= set(list_silent_names(answers)):
+                return {name: results.get(name) for name in tasks}
+            await asyncio.wait(pending.values(), return_when=asyncio.FIRST_COMPLETED)
+    finally:
+        for task in tasks.values():
+            task.cancel()
 
 
 class Broadcast:
@@ -34,12 +57,16 @@ class Broadcast:
         *,
         timeout_seconds: float = 2.0,
         skips_failing_members: bool = False,
+        list_silent_names: Callable[[list[_Answer]], Collection[str]] | None = None,
     ) -> Callable[[_Query], Awaitable[dict[str, _Answer | None]]]:
         """Serve `answer_query` to peers, and return a function that calls it on all members.
 
         With `skips_failing_members`, no query waits for a member that failed one within twice
         `timeout_seconds`. One at a time still calls it, to notice its recovery. A slow node fails
         such queries on purpose, since its late answers would delay every caller.
+
+        `list_silent_names` gets the answers so far. A query waits only SILENT_TIMEOUT_SECONDS for
+        the members that it returns.
         """
         call = Call[_Query, _Answer](name, query_type, answer_type)
         skip_deadlines, probes = dict[str, float](), dict[str, asyncio.Task[_Answer | None]]()
@@ -66,8 +93,10 @@ class Broadcast:
 
         async def query_members(query: _Query) -> dict[str, _Answer | None]:
             members = dict(self._replica.state.members)
-            calls = (query_member(member, query) for member in members.values())
-            return dict(zip(members, await asyncio.gather(*calls), strict=True))
+            calls = {name: query_member(member, query) for name, member in members.items()}
+            if list_silent_names is not None:
+                return await _collect_answers(calls, list_silent_names, self._replica.node_name)
+            return dict(zip(calls, await asyncio.gather(*calls.values()), strict=True))
 
         async def answer_peer(query: _Query) -> _Answer:
             if skips_failing_members and self.is_slow():

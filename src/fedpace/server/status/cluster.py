@@ -25,6 +25,7 @@ from fedpace.protocol.admin_messages import ClusterStatus, NodeStatus, Problem, 
 from fedpace.protocol.reasons import Reason
 from fedpace.protocol.storage_status import ScanScope
 from fedpace.server.redundancy.status import find_redundancy_problems, summarize_redundancy
+from fedpace.server.replica.broadcast import SILENT_TIMEOUT_SECONDS
 from fedpace.server.services import Services
 from fedpace.server.status.quality import QualityCollector
 from fedpace.server.status.scheduling import summarize_scheduling
@@ -48,6 +49,12 @@ def _find_down_nodes(nodes: Mapping[str, NodeStatus | None]) -> Iterator[Problem
             yield Problem("node_down", f"{name} does not vote: its etcd member does not commit")
 
 
+def _list_silent_names(nodes: list[NodeStatus]) -> set[str]:
+    """Return the nodes that none of the voters among `nodes` reaches."""
+    reports = [set(node.silent_nodes) for node in nodes if node.silent_nodes is not None]
+    return set.intersection(*reports) if reports else set()
+
+
 class StatusCollector:
     def __init__(self, services: Services) -> None:
         self._services, self._replica = services, services.replica
@@ -58,6 +65,7 @@ class StatusCollector:
             type(None),
             NodeStatus,
             timeout_seconds=_QUERY_TIMEOUT_SECONDS,
+            list_silent_names=_list_silent_names,
         )
         self._request_scans = services.broadcast.register_query(
             "scan_copies", self._request_scan, bool, bool
@@ -87,8 +95,12 @@ class StatusCollector:
         return False
 
     async def _list_unreachable_voters(self) -> list[str]:
+        def get_timeout(name: str) -> float:
+            is_reachable = self._services.monitor.is_reachable(name)
+            return _LINK_TIMEOUT_SECONDS if is_reachable else SILENT_TIMEOUT_SECONDS
+
         supervisor = self._get_voter_supervisor()
-        return await supervisor.list_unreachable_voters(_LINK_TIMEOUT_SECONDS) if supervisor else []
+        return await supervisor.list_unreachable_voters(get_timeout) if supervisor else []
 
     def _build_node_status(self, *, has_quorum: bool) -> NodeStatus:
         services, state = self._services, self._replica.state
@@ -214,4 +226,7 @@ class StatusCollector:
         )
         status = self._build_node_status(has_quorum=has_quorum)
         status.is_voting, status.unreachable_voters = is_voting, unreachable_voters
+        if is_voting is not None:
+            monitor, names = self._services.monitor, self._replica.state.members
+            status.silent_nodes = [name for name in names if not monitor.is_reachable(name)]
         return status
