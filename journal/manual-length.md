@@ -10,7 +10,7 @@ The manual had 26,900 words against a target of about 25,000, and was already te
 
 Turning tables into lists would have lowered `wc -w`, which counts each `|`, but not the time to read them. It was not done.
 
-The same review found that the section on rolling restarts had another section's commands since the manual's reorganization, and restarted nothing. No test runs that page.
+The same review found that the section on rolling restarts had another section's commands since the manual's reorganization, and restarted nothing. No test runs that page. The lowest data caps were also rounded down, to values that the coordinator refuses.
 
 ## Details that left the manual
 
@@ -64,6 +64,7 @@ A `segment` record names one extent, and each of its headers is `[device_id, bas
 make fault-test                             # about 20 minutes on 16 cores
 make fault-test ARGS='lost_disks --seconds 600 --seed 7'
 make fuzz-etcd                              # random damage to etcd's files
+python -m tests.faults.external --help      # for an installation on other machines
 ```
 
-A check reads only the recorded requests, the fault log and the export, and fails without evidence. A traceback or secret in a log, a false report of corruption, an unexpected exit, or a node that is not restored within 90 s is a violation too. Some scenarios need root, iproute2, loop devices or `strace`, and some 6 GB of memory or 25 GB of disk. CI runs one for each commit.
+A check reads only the recorded requests, the fault log and the export, and fails without evidence. A traceback or secret in a log, a false report of corruption, an unexpected exit, or a node that is not restored within 90 s is a violation too. Some scenarios need root, iproute2, loop devices, `strace` or cores of their own, and some 6 GB of memory or 25 GB of disk. CI runs one for each commit.
