@@ -79,6 +79,7 @@ async def test_connection_closed_before_an_upload_logs_no_traceback(
         return connection
 
     monkeypatch.setattr(aiohttp.TCPConnector, "connect", connect_and_close)
+    nodes.responses.append(b"")  # From Python 3.12 on, a request can leave before the close.
     transport = Transport(nodes.urls, "secret")
     with pytest.raises(TransientError, match=r"Client|Disconnected"):
         await transport.send_request(

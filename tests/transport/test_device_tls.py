@@ -10,6 +10,7 @@ from hypothesis import given, strategies
 
 from fedpace.deployment.certificates import create_authority
 from fedpace.transport.http import device_tls, ticket_keys
+from fedpace.transport.openssl import prefer_aes_128
 
 _GROUP_IDS = {"prime256v1": b"\x00\x17", "secp384r1": b"\x00\x18", "X25519": b"\x00\x1d"}
 
@@ -36,8 +37,7 @@ def add_p256_support(hello, curve_name):
     return bytes(result)
 
 
-def is_retry_requested(contexts, hello):
-    context = contexts.select_context(SimpleNamespace(peek_bytes=lambda: hello))
+def is_retry_requested(context, hello):
     incoming, outgoing = ssl.MemoryBIO(), ssl.MemoryBIO()
     incoming.write(hello)
     with pytest.raises(ssl.SSLWantReadError):  # A refusal would be another SSLError.
@@ -55,16 +55,24 @@ def test_only_frequent_costly_handshakes_get_a_retry_request(
 ):
     clock = SimpleNamespace(seconds=0.0, monotonic=lambda: clock.seconds)
     monkeypatch.setattr(device_tls, "time", clock)
-    contexts = device_tls.DeviceContexts(create_authority().issue_node_files(tmp_path, "node", []))
+    files = create_authority().issue_node_files(tmp_path, "node", [])
+    contexts = device_tls.DeviceContexts(files)
     hello = create_client_hello(curve_name)
     hello = add_p256_support(hello, curve_name) if supports_p256 else hello
-    assert [is_retry_requested(contexts, hello) for _ in range(3)] == [False, *[is_limited] * 2]
+    stream = SimpleNamespace(peek_bytes=lambda: hello)
+    first, *others = (contexts.select_context(stream) for _ in range(3))
+    assert [is_retry_requested(context, hello) for context in others] == [is_limited] * 2
+    assert (first not in others) == is_limited
+    # From release 3.5 on, OpenSSL's own order of the groups can request a retry too.
+    plain_context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    plain_context.load_cert_chain(files.certificate_path, files.key_path)
+    assert is_retry_requested(first, hello) == is_retry_requested(plain_context, hello)
     clock.seconds += 1
-    assert not is_retry_requested(contexts, hello)
+    assert contexts.select_context(stream) is first
 
 
 def perform_handshake(contexts, client_context, session=None):
-    """Return the client's end of a completed TLS 1.2 handshake."""
+    """Return the client's end of a completed handshake."""
     to_client, to_server = ssl.MemoryBIO(), ssl.MemoryBIO()
     client = client_context.wrap_bio(to_client, to_server, session=session)
     context = contexts.select_context(SimpleNamespace(peek_bytes=lambda: b""))
@@ -98,6 +106,31 @@ async def test_ticket_resumes_only_under_its_key_until_the_rotation(tmp_path, mo
     rotation.cancel()
     assert not perform_handshake(first, client_context, old_session).session_reused
     assert is_resumed(second, first)
+
+
+@pytest.mark.parametrize("version", [ssl.TLSVersion.TLSv1_2, ssl.TLSVersion.TLSv1_3])
+def test_aes_128_is_preferred_and_the_whole_chain_is_sent(tmp_path, version):
+    files = create_authority().issue_node_files(tmp_path, "node", [])
+    client_context = ssl.create_default_context(cafile=files.authority_path)
+    client_context.check_hostname, client_context.maximum_version = False, version
+    with files.certificate_path.open("a") as file:
+        file.write(files.authority_path.read_text())
+    client = perform_handshake(device_tls.DeviceContexts(files), client_context)
+    assert client.cipher()[0] in ("TLS_AES_128_GCM_SHA256", "ECDHE-ECDSA-AES128-GCM-SHA256")
+    assert len(client._sslobj.get_unverified_chain()) == 2
+
+
+@pytest.mark.parametrize("cipher_list", ["DEFAULT:@SECLEVEL=3", "ECDHE+AES256", "ECDHE+AESGCM"])
+def test_preference_keeps_the_enabled_suites_and_the_security_level(cipher_list):
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
+    context.set_ciphers(cipher_list)
+
+    def get_policy():
+        return {suite["name"] for suite in context.get_ciphers()}, context.security_level
+
+    expected = get_policy()
+    prefer_aes_128(context)
+    assert get_policy() == expected
 
 
 @given(strategies.binary(max_size=300))

@@ -16,6 +16,7 @@ from fedpace.errors import InvariantError, UnavailableError
 from fedpace.ledger.records import Member
 from fedpace.model.encoding import ByteBuffer
 from fedpace.runtime.handler_errors import report_handler_error
+from fedpace.transport.openssl import prefer_aes_128
 from fedpace.transport.peer_connection import MAX_NAME_BYTES, Message, receive_message, send_message
 from fedpace.transport.peer_identity import InstallationIdentity, check_node_name
 from fedpace.transport.retransmission import lower_retransmission_timeout
@@ -81,6 +82,7 @@ class PeerServer:
     def _create_context(self) -> ssl.SSLContext:
         context = self._tls.create_context(ssl.Purpose.CLIENT_AUTH)
         context.num_tickets = 0  # No client resumes sessions.
+        prefer_aes_128(context)
         return context
 
     def _create_server(self) -> StreamServer:

@@ -12,7 +12,8 @@ import ssl
 import time
 from functools import partial
 
-from fedpace.transport.http.ticket_keys import TicketKey, set_ticket_key
+from fedpace.transport.http.ticket_keys import TicketKey
+from fedpace.transport.openssl import disable_chain_building, prefer_aes_128, set_ticket_key
 from fedpace.transport.socket_stream import SocketStream
 from fedpace.transport.tls import ReloadingContext, TlsFiles
 
@@ -56,7 +57,10 @@ class DeviceContexts:
         # Many embedded TLS stacks have no TLS 1.3.
         context.minimum_version = ssl.TLSVersion.TLSv1_2
         context.options |= ssl.OP_NO_RENEGOTIATION
-        context.num_tickets = 1
+        # Only TLS 1.2 gets tickets. In TLS 1.3, one costs more than a resumption saves.
+        context.num_tickets = 0
+        disable_chain_building(context)
+        prefer_aes_128(context)
         set_ticket_key(context, self._applied_key)
         if curve_name is not None:
             context.set_ecdh_curve(curve_name)
