@@ -9,6 +9,7 @@ Each file records one design decision: the problem, every option with its number
 - [A slow node gives up its roles](slow-nodes.md)
 - [The cost of each further node](large-clusters.md)
 - [Unseen problems at scale](unseen-problems.md)
+- [Where fleet time goes](where-fleet-time-goes.md)
 - [Uploads between distant sites](sites.md)
 - [A second model](second-model.md)
 - [A threshold for each served version](thresholds.md)
