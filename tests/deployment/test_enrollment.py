@@ -84,6 +84,9 @@ def test_column_option_selects_another_column(tmp_path):
         (b"device_id,site\na,1\n,2\n", "line 3: device_id must have 1 to 128 bytes, got 0"),
         (b"device_id\n" + b"x" * 129, "line 2: .* got 129"),
         (b"device_id\n1.23457E+15\n", "line 2: .* spreadsheet has rounded"),
+        (b"device_id\n1200345.0\n", "line 2: .* rounded or reformatted"),
+        (b'device_id\n"1,200,345"\n', "line 2: .* rounded or reformatted"),
+        (b"device_id\na\n#REF!\n", "line 3: device_id='#REF!' is a spreadsheet's formula error"),
         ("device_id\nä\n".encode("cp1252"), "not UTF-8"),
     ],
 )
@@ -161,3 +164,16 @@ def test_arbitrary_file_gives_valid_identifiers_or_input_error(directory, header
     with contextlib.suppress(InputError):
         for device_id in read_content(directory, header + body):
             validate_device_id(device_id)
+
+
+def test_formula_error_is_no_label(tmp_path):
+    path = tmp_path / "devices.csv"
+    path.write_text("device_id,region\na,north\nb,#N/A\n")
+    with pytest.raises(InputError, match="line 3: region='#N/A' is a spreadsheet's formula error"):
+        read_device_labels(path, None, None)
+
+
+def test_json_lines_keep_identifiers_that_look_like_formatted_numbers(tmp_path):
+    path = tmp_path / "devices.jsonl"
+    path.write_text('{"device_id": "1200345.0"}\n')
+    assert list(read_device_labels(path, None, []).changes) == ["1200345.0"]

@@ -31,8 +31,12 @@ ID_COLUMNS = (
 )
 # These names also occur as values, in columns such as `type` and `interface`.
 _VALUE_WORDS = ("serial", "device", "meter")
-# What a spreadsheet saves after it has read a long serial number as a number and lost digits.
-_ROUNDED_NUMBER_PATTERN = re.compile(r"[0-9]([.,][0-9]+)?E\+[0-9]{2,}", re.IGNORECASE)
+# What a spreadsheet saves after it has read a serial as a number: 1.2E+11, 1,200,345 or 1200345.0.
+_FORMATTED_NUMBER_PATTERN = re.compile(
+    r"[0-9]([.,][0-9]+)?E\+[0-9]{2,}|[1-9][0-9]{0,2}(,[0-9]{3})+|[1-9][0-9]{3,}[.,]0+",
+    re.IGNORECASE,
+)
+_FORMULA_ERROR_PATTERN = re.compile(r"#(N/A|NAME\?|(DIV/0|NULL|NUM|REF|SPILL|VALUE)!)")
 # A spreadsheet evaluates a cell that starts with one of these; the apostrophe is the escape.
 _ESCAPED_PREFIXES = ("=", "+", "-", "@", "'")
 _SUMMARY_LABEL_PATTERN = re.compile(
@@ -93,6 +97,8 @@ class _LabelColumns:
 
 @functools.lru_cache(maxsize=MAX_LABEL_SET_COUNT)  # Devices with equal cells share one tuple.
 def _format_labels(names: tuple[str, ...], cells: tuple[str, ...]) -> LabelSet:
+    for name, cell in zip(names, cells, strict=False):
+        _check_formula_error(name, cell)
     return tuple(map(format_label, names, cells))
 
 
@@ -115,25 +121,23 @@ def read_device_labels(
     report_skipped_row: Callable[[str], None] = lambda message: None,
 ) -> DeviceLabels:
     """As `read_device_ids`, with the labels in the columns `label_names`, or with None in all."""
-    if _is_json_lines(path) and (label_names is None or label_names):
+    is_json_lines = _is_json_lines(path)
+    if is_json_lines and (label_names is None or label_names):
         raise InputError(f"labels need a CSV file, got {path}")
     changes, label_columns = dict[str, LabelSet](), _LabelColumns(path, label_names)
     rows = (
         _read_json_lines(path)
-        if _is_json_lines(path)
+        if is_json_lines
         else _read_csv_rows(path, column, label_columns, report_skipped_row)
     )
     for line_number, device_id in rows:
         try:
             validate_name(device_id)
+            if not is_json_lines:
+                _check_spreadsheet_identifier(device_id)
             labels = label_columns.get_labels(line_number)
         except InputError as error:
             raise InputError(f"{path}, line {line_number}: {error}") from error
-        if _ROUNDED_NUMBER_PATTERN.fullmatch(device_id):
-            raise InputError(
-                f"{path}, line {line_number}: device_id={device_id!r} is a number that a "
-                "spreadsheet has rounded; format the column as text and export it again"
-            )
         if (earlier_labels := changes.setdefault(device_id, labels)) != labels:
             raise InputError(
                 f"{path}, line {line_number}: device_id={device_id!r} has {', '.join(labels)}, "
@@ -146,6 +150,20 @@ def read_device_labels(
 
 def _is_json_lines(path: Path) -> bool:
     return path.suffix.lower() == ".jsonl"
+
+
+def _check_spreadsheet_identifier(device_id: str) -> None:
+    _check_formula_error("device_id", device_id)
+    if _FORMATTED_NUMBER_PATTERN.fullmatch(device_id):
+        raise InputError(
+            f"device_id={device_id!r} is a number that a spreadsheet has rounded or reformatted; "
+            "format the column as text and export it again, or use a .jsonl file if it is exact"
+        )
+
+
+def _check_formula_error(name: str, cell: str) -> None:
+    if _FORMULA_ERROR_PATTERN.fullmatch(cell):
+        raise InputError(f"{name}={cell!r} is a spreadsheet's formula error; correct the cell")
 
 
 def _read_json_lines(path: Path) -> Iterator[tuple[int, str]]:
