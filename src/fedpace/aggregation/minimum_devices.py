@@ -4,8 +4,6 @@ Updates wait for enough other devices, but no longer than `maximum_interval_seco
 rejected: the deadline for an acknowledged update holds, and so does the minimum.
 """
 
-from dataclasses import replace
-
 import numpy as np
 
 from fedpace.aggregation.selection import Selection
@@ -27,9 +25,4 @@ def enforce_minimum_devices(selection: Selection, *, is_paused: bool) -> Selecti
     deadlines = rows["arrival_time_seconds"] + settings.maximum_interval_seconds
     is_kept = ~is_trained | (deadlines <= selection.time_seconds) | is_paused
     outcomes = np.where(is_trained, Outcome.PRECONDITION_FAILED, selection.outcomes)
-    return replace(
-        selection,
-        numbers=selection.numbers[is_kept],
-        rows=rows[is_kept],
-        outcomes=outcomes[is_kept].astype(np.uint8),
-    )
+    return selection.filter_updates(is_kept, outcomes.astype(np.uint8))

@@ -5,6 +5,7 @@ A Selection is a copy, so the ledger state may advance while the publisher works
 
 from collections.abc import Collection
 from dataclasses import dataclass, replace
+from typing import Self
 
 import numpy as np
 from numpy.typing import NDArray
@@ -50,6 +51,12 @@ class Selection:
     probe_trial: ProbeTrial | None
     base_probes: dict[int, Probe]  # Those of the updates' base versions that are probes.
     sketched_numbers: UpdateNumbers  # Those that are applied get a sketch for the census.
+
+    def filter_updates(self, is_kept: NDArray[np.bool_], outcomes: NDArray[np.uint8]) -> Self:
+        """Return the selection with new `outcomes`; updates without `is_kept` stay pending."""
+        return replace(
+            self, numbers=self.numbers[is_kept], rows=self.rows[is_kept], outcomes=outcomes[is_kept]
+        )
 
     def list_trial_weights(self) -> list[StoredWeights]:
         """Return the served weights and the candidate of an open trial of probes."""
@@ -135,9 +142,4 @@ def exclude_segments(
     outcomes[is_unreadable] = Outcome.PAYLOAD_UNAVAILABLE
     is_overdue = age_seconds >= selection.settings.payload_deadline_seconds
     is_kept = ~is_unreadable | (is_overdue & np.isin(rows["segment"], list(lost_sequences)))
-    return replace(
-        selection,
-        numbers=selection.numbers[is_kept],
-        rows=rows[is_kept],
-        outcomes=outcomes[is_kept],
-    )
+    return selection.filter_updates(is_kept, outcomes)

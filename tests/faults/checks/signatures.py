@@ -1,4 +1,4 @@
-"""Guarantee 42: served models are signed as docs/protocol.md specifies."""
+"""Guarantee 42: served models are signed as docs/reference/protocol.md specifies."""
 
 import functools
 
