@@ -122,7 +122,8 @@ def main():
         seconds = read_counters(process_ids, server_cpus, load_cpus) - start_seconds
         elapsed_seconds = time.time() - start_time
         result = run.wait_for_result()
-        installation.check_outcome_counts(cluster.connection, result.counts["acknowledged_count"])
+        acknowledged_count = result.counts.get("acknowledged_count", 0)
+        installation.check_outcome_counts(cluster.connection, acknowledged_count)
     assert not (result.counts.get("lost_count") or result.counts.get("pending_count"))
     print("cores:", *(f"{name}={value / elapsed_seconds:.2f}" for name, value in seconds.items()))
     for name in ["check_in"] if arguments.check_ins else ["check_in", "acknowledgement"]:

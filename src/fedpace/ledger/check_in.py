@@ -7,6 +7,8 @@ from collections.abc import Set
 from functools import partial
 from typing import Any, NamedTuple
 
+import msgspec
+
 from fedpace.detection.results import find_served_threshold
 from fedpace.ledger import cap_budget, data_usage
 from fedpace.ledger.devices import Device, compute_device_key
@@ -259,6 +261,11 @@ def build_check_in(
         inference_digest=inference.digest.hex(),
         **fields,
     )
+
+
+def replace_wait(reply: CheckIn, wait_seconds: float) -> CheckIn:
+    """Return `build_check_in` for another positive `wait_seconds` than that of `reply`."""
+    return msgspec.structs.replace(reply, retry_after_seconds=_round_duration(wait_seconds))
 
 
 def _is_compact(metadata: Metadata, features: Set[Feature]) -> bool:

@@ -190,12 +190,12 @@ async def _serve_node(
         await commit_local_links(directory, replica)
         final_jobs.push_async_callback(services.refusal_log.commit_counts)
         final_jobs.push_async_callback(services.refusal_log.commit_failures)
-        device_api = DeviceApi(services)
+        device_api = DeviceApi(services, front_end.reader, front_end.channel)
         apis = device_api, StatusApi(services), AdminApi(services), OperationsApi(services)
         front_end.open_routes(
             [route for api in apis for route in api.get_routes()],
-            services.admission,
-            device_api.check_ins.answer_batch,
+            services.admission.add_handlers,
+            device_api.check_ins.add_handlers,
         )
         _logger.info(
             "serving",

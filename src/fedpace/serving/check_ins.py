@@ -7,7 +7,12 @@ from fedpace.ledger.records import JobRecord
 from fedpace.ledger.state import LedgerState
 from fedpace.protocol.messages import Feature
 from fedpace.rollout.membership import can_validate_for_gate
+from fedpace.serving.census import panel
+from fedpace.serving.requests import find_probed_trial
 from fedpace.serving.usage import is_within_cap
+
+# In a smaller panel, one device can decide when the fleet counts as known.
+_MINIMUM_DEFERRING_PANEL_COUNT = 256
 
 
 def should_ask_device(
@@ -32,3 +37,15 @@ def build_job_record(
         now_seconds, device_id, state.version, cohort, Feature.VALIDATION in features
     )
     return record if get_rules(state.metadata).should_log_job(state, record) else None
+
+
+def must_precede_update(state: LedgerState, record: JobRecord) -> bool:
+    """Return whether the gate needs `record` before the job's update.
+
+    Otherwise it only tells the census a device's cohort and traits, which may also follow.
+    """
+    return (
+        len(panel.get_rows(state.metadata.census)) < _MINIMUM_DEFERRING_PANEL_COUNT
+        or state.metadata.serving.first_device_seconds is None
+        or find_probed_trial(state, record) is not None
+    )

@@ -11,6 +11,8 @@ import pickle
 import socket
 import struct
 from collections.abc import Awaitable, Callable
+from enum import Enum, auto
+from functools import partial
 from typing import Any, cast
 
 import msgspec
@@ -23,16 +25,27 @@ from fedpace.transport.http.messages import BodyInterruptedError
 _LENGTH_FORMAT = struct.Struct("<Q")
 _RESULT_NAME, _ERROR_NAME = "result", "error"
 _NO_REPLY = 0
+# A channel that sends few frames sends this many without waiting for its interval.
+_BURST_FRAME_COUNT = 3
 _ENCODER = msgspec.msgpack.Encoder()
 # A message is a call's name or one of the two above, the call's number, and its value.
 _FRAME_DECODER = msgspec.msgpack.Decoder(list[tuple[str, int, msgspec.Raw]])
+
+# Ends a call with its result or its exception. Call it exactly once.
+Reply = Callable[[ResultType | Exception], None]
+
+
+class _HandlerKind(Enum):
+    FUNCTION = auto()
+    COROUTINE = auto()
+    DEFERRED = auto()
 
 
 class Channel:
     """Calls the handlers of this process directly. Neither end may change a value it has sent."""
 
     def __init__(self) -> None:
-        self._handlers: dict[str, tuple[Call[Any, Any], Callable[[Any], Any], bool]] = {}
+        self._handlers: dict[str, tuple[Call[Any, Any], Callable[..., Any], _HandlerKind]] = {}
 
     def add_handler(
         self,
@@ -41,12 +54,30 @@ class Channel:
         | Callable[[RequestType], ResultType],
     ) -> None:
         """A handler that is not a coroutine function runs at once, without a task."""
-        self._handlers[call.name] = call, handler, inspect.iscoroutinefunction(handler)
+        is_coroutine = inspect.iscoroutinefunction(handler)
+        kind = _HandlerKind.COROUTINE if is_coroutine else _HandlerKind.FUNCTION
+        self._handlers[call.name] = call, handler, kind
+
+    def add_deferred_handler(
+        self,
+        call: Call[RequestType, ResultType],
+        handler: Callable[[RequestType, Reply[ResultType]], None],
+    ) -> None:
+        """The handler runs at once, and either raises or replies, now or later, without a task."""
+        self._handlers[call.name] = call, handler, _HandlerKind.DEFERRED
 
     async def call(self, call: Call[RequestType, ResultType], request: RequestType) -> ResultType:
         """Return the handler's result, or raise its exception."""
-        _, handler, is_coroutine = self._handlers[call.name]
-        return cast(ResultType, await handler(request) if is_coroutine else handler(request))
+        _, handler, kind = self._handlers[call.name]
+        if kind is _HandlerKind.DEFERRED:
+            future: asyncio.Future[ResultType] = asyncio.get_running_loop().create_future()
+            try:
+                handler(request, partial(_resolve_future, future))
+                return await future
+            finally:
+                del future  # Its exception would otherwise form a cycle with this frame.
+        result = handler(request)
+        return cast(ResultType, await result if kind is _HandlerKind.COROUTINE else result)
 
     def notify(self, call: Call[RequestType, None], request: RequestType) -> None:
         """Run a handler that is not a coroutine function, without waiting for it."""
@@ -57,6 +88,7 @@ class SocketChannel(Channel, asyncio.Protocol):
     """Once `closed` is done, calls raise UnavailableError. Running handlers continue."""
 
     def __init__(self, frame_interval_seconds: float = 0.0) -> None:
+        """`frame_interval_seconds` is the least mean time between the frames that it sends."""
         super().__init__()
         self._frame_interval_seconds, self._next_frame_time = frame_interval_seconds, 0.0
         self._loop = asyncio.get_running_loop()
@@ -124,12 +156,15 @@ class SocketChannel(Channel, asyncio.Protocol):
         try:
             if name not in self._handlers:
                 raise UnavailableError("this node is catching up with the ledger")
-            call, handler, is_coroutine = self._handlers[name]
+            call, handler, kind = self._handlers[name]
+            if kind is _HandlerKind.DEFERRED:
+                handler(call.request_decoder.decode(value), partial(self._send_reply, name, number))
+                return
             result = handler(call.request_decoder.decode(value))
         except Exception as error:
             self._send_error(name, number, error)
             return
-        if is_coroutine:
+        if kind is _HandlerKind.COROUTINE:
             self._tasks.add(task := self._loop.create_task(self._finish_call(name, number, result)))
             task.add_done_callback(self._tasks.discard)
         elif number != _NO_REPLY:
@@ -140,6 +175,12 @@ class SocketChannel(Channel, asyncio.Protocol):
             self._send_message(_RESULT_NAME, number, await result)
         except Exception as error:
             self._send_error(name, number, error)
+
+    def _send_reply(self, name: str, number: int, result: object) -> None:
+        if isinstance(result, Exception):
+            self._send_error(name, number, result)
+        else:
+            self._send_message(_RESULT_NAME, number, result)
 
     def _send_error(self, name: str, number: int, error: Exception) -> None:
         if not isinstance(error, FedpaceError | BodyInterruptedError):
@@ -159,10 +200,22 @@ class SocketChannel(Channel, asyncio.Protocol):
         if self._transport is None or not self._output:
             return
         messages, self._output = self._output, []
-        self._next_frame_time = self._loop.time() + self._frame_interval_seconds
+        # A token bucket, whose unused tokens count as an earlier frame.
+        interval_seconds = self._frame_interval_seconds
+        earliest_time = self._loop.time() - (_BURST_FRAME_COUNT - 1) * interval_seconds
+        self._next_frame_time = max(self._next_frame_time, earliest_time) + interval_seconds
         if not self._transport.is_closing():
             frame = _ENCODER.encode(messages)
             self._transport.writelines([_LENGTH_FORMAT.pack(len(frame)), frame])
+
+
+def _resolve_future(future: asyncio.Future[ResultType], result: ResultType | Exception) -> None:
+    if future.done():
+        return
+    if isinstance(result, Exception):
+        future.set_exception(result)
+    else:
+        future.set_result(result)
 
 
 def _create_closed_error(call: Call[Any, Any]) -> UnavailableError:

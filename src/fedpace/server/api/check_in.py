@@ -1,17 +1,26 @@
-"""Answers check-ins, singly or in the batches that workers send.
+"""The ledger process's part of a check-in.
 
-Every answer follows a read barrier that began after its request arrived.
+Every answer follows a read barrier that began after its request arrived. The check-ins of one
+iteration of the event loop share it, and only one that needs a record of its own gets a task.
 """
 
-from collections.abc import Mapping, Set
+import asyncio
+from collections.abc import Coroutine, Mapping, Set
 from contextlib import suppress
+from typing import Any
 
 import msgspec
 
 from fedpace.errors import FedpaceError
 from fedpace.ledger.census_updates import find_presence_key
-from fedpace.ledger.check_in import build_check_in, compute_wait_seconds, has_missed_rollback
+from fedpace.ledger.check_in import (
+    build_check_in,
+    compute_wait_seconds,
+    has_missed_rollback,
+    replace_wait,
+)
 from fedpace.ledger.devices import compute_device_key
+from fedpace.ledger.records import JobRecord
 from fedpace.protocol.messages import (
     FAILURE_HEADER,
     FEATURES_HEADER,
@@ -25,117 +34,142 @@ from fedpace.protocol.messages import (
 )
 from fedpace.protocol.reasons import RefusedError
 from fedpace.protocol.signatures import encode_signed_fields
+from fedpace.released.gate.state import Trial
 from fedpace.rollout import membership
-from fedpace.rollout.state import Offer
+from fedpace.rollout.state import Offer, StageComparison
+from fedpace.runtime.tasks import start_supervised_task
 from fedpace.server.api.validation import ValidationService, parse_cohort
 from fedpace.server.services import Services
-from fedpace.server.workers.calls import CheckInRequest
+from fedpace.server.workers.calls import ANSWER_CHECK_IN, CheckInRequest
+from fedpace.serving.state import Comparison
+from fedpace.transport.channel import Channel, Reply
 from fedpace.transport.http.messages import parse_integer
 
 _JSON_ENCODER = msgspec.json.Encoder()
 _MAX_CACHED_REPLY_COUNT = 256
+
+# The features, and whether the device waits, has missed a rollback, is in the canary channel and
+# stores a position.
+_ReplyKey = tuple[frozenset[Feature], bool, bool, bool, bool]
 
 
 class CheckInService:
     def __init__(self, services: Services, validation: ValidationService) -> None:
         self._services, self._replica, self._validation = services, services.replica, validation
         self._reply_sequence = -1
-        self._replies: dict[tuple[frozenset[Feature], float, bool, bool, bool], bytes] = {}
+        self._replies: dict[_ReplyKey, tuple[CheckIn, bytes]] = {}
+        self._waiting: list[tuple[CheckInRequest, Reply[bytes]]] = []
+        self._tasks: set[asyncio.Task[None]] = set()
 
-    async def answer_request(
-        self, device_id: str, subject: str, headers: Mapping[str, str]
-    ) -> CheckIn:
-        """The caller has checked the credential of `subject`, and the rate limit."""
-        await self._replica.run_read_barrier()
-        self._services.stale_data_guard.check_check_in(subject, device_id, headers)
-        features, trial = parse_features(headers.get(FEATURES_HEADER)), None
+    def add_handlers(self, channel: Channel) -> None:
+        channel.add_deferred_handler(ANSWER_CHECK_IN, self._receive_request)
+
+    def _receive_request(self, request: CheckInRequest, reply: Reply[bytes]) -> None:
+        self._services.rate_limiter.count_request(request.device_id)
+        if not self._replica.needs_read_barrier():
+            self._answer_request(request, reply)
+            return
+        if not self._waiting:
+            self._start_task(self._answer_waiting_requests())
+        self._waiting.append((request, reply))
+
+    async def _answer_waiting_requests(self) -> None:
+        requests, self._waiting = self._waiting, []
+        try:
+            await self._replica.run_read_barrier()
+        except FedpaceError as error:
+            for _, reply in requests:
+                # A shared exception object would accumulate every waiter's traceback.
+                reply(type(error)(*error.args))
+            return
+        for request, reply in requests:
+            try:
+                self._answer_request(request, reply)
+            except Exception as error:
+                reply(error)
+
+    def _answer_request(self, request: CheckInRequest, reply: Reply[bytes]) -> None:
+        """Raise, or reply now or later. The request must have passed a read barrier."""
+        device_id, headers = request.device_id, request.headers
+        self._services.stale_data_guard.check_check_in(request.subject, device_id, headers)
+        features = parse_features(headers.get(FEATURES_HEADER))
         failure_code = _parse_failure_code(headers)
-        if Feature.VALIDATION in features:
-            cohort = parse_cohort(headers)
-            trial = await self._validation.request_validation(device_id, cohort, features)
-        if failure_code:
-            self._services.activity.failures.add_failure(
-                self._replica.state, device_id, failure_code
-            )
-        wait_seconds = self._compute_wait_seconds(device_id, features)
-        reply = build_check_in(
-            self._replica.state,
-            features,
-            wait_seconds,
-            trial,
-            is_rollback_new=self._is_rollback_new(headers),
-            canary=self._find_canary_offer(device_id),
+        needs_request_record = Feature.VALIDATION in features and (
+            self._validation.should_ask_device(device_id, parse_cohort(headers), features)
         )
-        if not wait_seconds and (
-            job := self._validation.build_job_record(device_id, headers, features)
-        ):
-            await self._validation.log_jobs([job])
-        return self._add_signatures(reply, features, headers)
+        if failure_code:
+            failures = self._services.activity.failures
+            failures.add_failure(self._replica.state, device_id, failure_code)
+        if needs_request_record:
+            self._start_task(self._request_validation(request, features, reply))
+        else:
+            self._send_answer(request, features, None, reply)
 
-    async def answer_batch(self, requests: list[CheckInRequest]) -> list[bytes | None]:
-        """Return each body, or None for a request that is refused or needs a record of its own.
+    async def _request_validation(
+        self, request: CheckInRequest, features: frozenset[Feature], reply: Reply[bytes]
+    ) -> None:
+        try:
+            cohort = parse_cohort(request.headers)
+            trial = await self._validation.request_validation(request.device_id, cohort, features)
+            self._send_answer(request, features, trial, reply)
+        except Exception as error:
+            reply(error)
 
-        The worker forwards those unchanged.
-        """
-        await self._replica.run_read_barrier()
-        state, bodies = self._replica.state, list[bytes | None]()
-        jobs, has_canary = [], state.metadata.channels.release is not None
-        has_rollback = has_missed_rollback(state.metadata, 0)  # Otherwise no header need be parsed.
-        # Only a record changes the state, so until the next one equal arguments give equal replies.
+    def _send_answer(
+        self,
+        request: CheckInRequest,
+        features: frozenset[Feature],
+        trial: Comparison | Trial | StageComparison | None,
+        reply: Reply[bytes],
+    ) -> None:
+        device_id, validation = request.device_id, self._validation
+        wait_seconds = self._compute_wait_seconds(device_id, features)
+        body = self._encode_answer(request, features, wait_seconds, trial)
+        job = None
+        if not wait_seconds:
+            job = validation.build_job_record(device_id, request.headers, features)
+        if job is None or validation.defer_job(job):
+            reply(body)
+        else:
+            self._start_task(self._reply_after_job(job, body, reply))
+
+    async def _reply_after_job(self, job: JobRecord, body: bytes, reply: Reply[bytes]) -> None:
+        await self._validation.log_jobs([job])
+        reply(body)
+
+    def _encode_answer(
+        self,
+        request: CheckInRequest,
+        features: frozenset[Feature],
+        wait_seconds: float,
+        trial: Comparison | Trial | StageComparison | None,
+    ) -> bytes:
+        state, headers = self._replica.state, request.headers
+        # Only a record changes the state, so until the next one equal keys give equal replies.
         if state.sequence != self._reply_sequence or len(self._replies) > _MAX_CACHED_REPLY_COUNT:
             self._reply_sequence, self._replies = state.sequence, {}
-        encoded_replies = self._replies
-        for request in requests:
-            features = parse_features(request.headers.get(FEATURES_HEADER))
-            if not self._can_answer_at_once(request, features):
-                bodies.append(None)
-                continue
-            wait_seconds = self._compute_wait_seconds(request.device_id, features)
-            is_rollback_new = has_rollback and self._is_rollback_new(request.headers)
-            canary = self._find_canary_offer(request.device_id) if has_canary else None
-            key = (
-                features,
-                wait_seconds,
-                is_rollback_new,
-                POSITION_HEADER in request.headers,
-                not canary,
+        is_rollback_new = self._is_rollback_new(headers)
+        canary = self._find_canary_offer(request.device_id)
+        key = features, wait_seconds > 0, is_rollback_new, bool(canary), POSITION_HEADER in headers
+        if trial is not None or (cached := self._replies.get(key)) is None:
+            answer = build_check_in(
+                state, features, wait_seconds, trial, is_rollback_new=is_rollback_new, canary=canary
             )
-            if key not in encoded_replies:
-                reply = build_check_in(
-                    state, features, wait_seconds, is_rollback_new=is_rollback_new, canary=canary
-                )
-                encoded_replies[key] = _JSON_ENCODER.encode(
-                    self._add_signatures(reply, features, request.headers)
-                )
-            bodies.append(encoded_replies[key])
-            if not wait_seconds and (
-                job := self._validation.build_job_record(
-                    request.device_id, request.headers, features
-                )
-            ):
-                jobs.append(job)
-        await self._validation.log_jobs(jobs)
-        return bodies
+            answer = self._add_signatures(answer, features, headers)
+            cached = answer, _JSON_ENCODER.encode(answer)
+            if trial is None:
+                self._replies[key] = cached
+        if wait_seconds:
+            return _JSON_ENCODER.encode(replace_wait(cached[0], wait_seconds))
+        return cached[1]
 
-    def _can_answer_at_once(self, request: CheckInRequest, features: Set[Feature]) -> bool:
-        device_id, headers = request.device_id, request.headers
-        try:
-            if Feature.VALIDATION in features and self._validation.should_ask_device(
-                device_id, parse_cohort(headers), features
-            ):
-                return False
-            failure_code = _parse_failure_code(headers) if FAILURE_HEADER in headers else None
-            self._services.rate_limiter.count_request(device_id)
-            self._services.stale_data_guard.check_check_in(request.subject, device_id, headers)
-        except FedpaceError:
-            return False
-        if failure_code:
-            self._services.activity.failures.add_failure(
-                self._replica.state, device_id, failure_code
-            )
-        return True
+    def _start_task(self, coroutine: Coroutine[Any, Any, None]) -> None:
+        self._tasks.add(task := start_supervised_task("check-in", coroutine))
+        task.add_done_callback(self._tasks.discard)
 
     def _find_canary_offer(self, device_id: str) -> Offer | None:
+        if self._replica.state.metadata.channels.release is None:
+            return None
         release = membership.find_release(self._replica.state, compute_device_key(device_id))
         return release.offer if release else None
 
@@ -153,10 +187,10 @@ class CheckInService:
         return msgspec.structs.replace(reply, position=position)
 
     def _is_rollback_new(self, headers: Mapping[str, str]) -> bool:
-        if (text := headers.get(HIGHEST_VERSION_HEADER)) is not None:
+        metadata, text = self._replica.state.metadata, headers.get(HIGHEST_VERSION_HEADER)
+        if text is not None and has_missed_rollback(metadata, 0):  # Or no parsing is needed.
             with suppress(RefusedError):
-                version = parse_integer(HIGHEST_VERSION_HEADER, text)
-                return has_missed_rollback(self._replica.state.metadata, version)
+                return has_missed_rollback(metadata, parse_integer(HIGHEST_VERSION_HEADER, text))
         return False
 
     def _compute_wait_seconds(self, device_id: str, features: Set[Feature]) -> float:

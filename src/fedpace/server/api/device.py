@@ -19,25 +19,33 @@ from fedpace.server.http.downloads import build_download_response
 from fedpace.server.http.routing import Route, get_model_prefix
 from fedpace.server.ingest.uploads import UPDATE_PATTERN
 from fedpace.server.replica.receipts import build_receipt, find_update
-from fedpace.server.schema_digest import validate_schema_digest
+from fedpace.server.replica.view import ViewReader
 from fedpace.server.services import Services
-from fedpace.server.workers.check_ins import CHECK_IN_PATTERN
+from fedpace.server.workers.check_ins import CHECK_IN_PATTERN, CheckInEndpoint
+from fedpace.transport.channel import Channel
 from fedpace.transport.http.messages import Request, Response, build_json_response, parse_integer
 
 _DEVICE_SUBJECT_PREFIX = format_subject(Role.DEVICE, "")
 
 
 class DeviceApi:
-    def __init__(self, services: Services) -> None:
+    def __init__(self, services: Services, reader: ViewReader, channel: Channel) -> None:
         self._services, self._replica = services, services.replica
         self._rate_limiter = services.rate_limiter
         self._validation = ValidationService(services.replica)
         self.check_ins = CheckInService(services, self._validation)
+        self._check_in_endpoint = CheckInEndpoint(
+            services.replica.state.schema, services.authenticator, reader, channel
+        )
 
     def get_routes(self) -> list[Route]:
         prefix = get_model_prefix(self._replica.state.model_name)
         return [
-            Route("check_in", prefix + CHECK_IN_PATTERN, {"GET": self._check_in}),
+            Route(
+                "check_in",
+                prefix + CHECK_IN_PATTERN,
+                {"GET": self._check_in_endpoint.handle_check_in},
+            ),
             Route(
                 "update",
                 prefix + UPDATE_PATTERN,
@@ -62,13 +70,6 @@ class DeviceApi:
             Route("authorization", f"{prefix}/authorization", {"GET": self._check_authorization}),
             Route("schema", f"{prefix}/schema", {"GET": self._get_schema}),
         ]
-
-    async def _check_in(self, request: Request, device_id: str) -> Response:
-        subject, state = self._admit_request(request, device_id), self._replica.state
-        validate_schema_digest(state.schema, request.headers, state.metadata.format_version)
-        return build_json_response(
-            await self.check_ins.answer_request(device_id, subject, request.headers)
-        )
 
     async def _report_losses(self, request: Request, trial_text: str, device_id: str) -> Response:
         self._admit_request(request, device_id)
@@ -131,8 +132,8 @@ class DeviceApi:
 
     def _admit_request(
         self, request: Request, device_id: str | None, *, read_only: bool = False
-    ) -> str:
-        """Check the identifier, the credential and the rate limit. Return the token's subject."""
+    ) -> None:
+        """Check the identifier, the credential and the rate limit."""
         if device_id is not None:
             validate_device_id(device_id)
         subject = self._services.authenticator.authorize_device(
@@ -145,4 +146,3 @@ class DeviceApi:
             self._rate_limiter.count_request(device_id)
         elif subject.startswith(_DEVICE_SUBJECT_PREFIX):
             self._rate_limiter.count_request(subject.removeprefix(_DEVICE_SUBJECT_PREFIX))
-        return subject

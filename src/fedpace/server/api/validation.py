@@ -1,5 +1,6 @@
 """Logs the gate's requests and the validation reports. `fedpace.serving` makes every decision."""
 
+import asyncio
 from collections.abc import Mapping, Sequence, Set
 from contextlib import suppress
 
@@ -18,6 +19,7 @@ from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.released.gate.state import Trial
 from fedpace.rollout import membership, stage_trials
 from fedpace.rollout.state import StageComparison
+from fedpace.runtime.tasks import start_supervised_task
 from fedpace.server.replica.replica import Replica
 from fedpace.serving import check_ins
 from fedpace.serving.estimates import limit_loss
@@ -28,6 +30,8 @@ from fedpace.transport.http.messages import parse_integer, shorten_text
 _MAX_CONCURRENT_REQUESTS = 16
 # Jobs share appends. This bounds the time that every node needs to apply one.
 _MAX_CONCURRENT_JOBS = 64
+# While the census fills, up to every check-in has a job to log. They share one append per interval.
+_DEFERRAL_SECONDS, _MAX_DEFERRED_JOBS = 0.1, 128
 
 
 class ValidationReport(msgspec.Struct, frozen=True):
@@ -75,6 +79,8 @@ class ValidationService:
     def __init__(self, replica: Replica) -> None:
         self._replica = replica
         self._request_count = self._job_count = 0
+        self._deferred_jobs: dict[str, JobRecord] = {}  # By device_id.
+        self._deferral: asyncio.Task[None] | None = None
 
     def should_ask_device(
         self, device_id: str, cohort: str, features: Set[messages.Feature]
@@ -114,6 +120,23 @@ class ValidationService:
         cohort = cohort if cohort and validation.is_valid_cohort(cohort) else ""
         state, now_seconds = self._replica.state, self._replica.clock.get_time()
         return check_ins.build_job_record(state, device_id, cohort, features, now_seconds)
+
+    def defer_job(self, record: JobRecord) -> bool:
+        """Log `record` soon and return True, unless the device's answer must wait for it."""
+        if check_ins.must_precede_update(self._replica.state, record):
+            return False
+        if len(self._deferred_jobs) < _MAX_DEFERRED_JOBS:
+            self._deferred_jobs[record.device_id] = record
+        if self._deferral is None or self._deferral.done():
+            self._deferral = start_supervised_task("deferred jobs", self._log_deferred_jobs())
+        return True
+
+    async def _log_deferred_jobs(self) -> None:
+        while self._deferred_jobs:
+            await asyncio.sleep(_DEFERRAL_SECONDS)
+            records, self._deferred_jobs = list(self._deferred_jobs.values()), {}
+            with suppress(FedpaceError):  # The device's next job is logged instead.
+                await self._replica.commit_jobs(records)
 
     async def log_jobs(self, records: Sequence[JobRecord]) -> None:
         """Call it before the devices get their answers, so that no update precedes its record."""

@@ -249,9 +249,12 @@ class Replica:
         """Append `jobs` in the next operation on the log. Some or all of them may be ignored."""
         await self._operations.submit(tuple(jobs))
 
+    def needs_read_barrier(self) -> bool:
+        """An embedded node gave every earlier answer itself, from this state."""
+        return not self.is_embedded
+
     async def run_read_barrier(self) -> None:
-        # An embedded node gave every earlier answer itself, from this state.
-        if self.is_embedded:
+        if not self.needs_read_barrier():
             return
         barrier = self._operations.submit(None)
         if not self._is_cut_off:

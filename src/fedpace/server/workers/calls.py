@@ -51,9 +51,8 @@ FORWARD_REQUEST = Call[ForwardedRequest, ForwardedResponse](
 CALL_ENDPOINT = Call[ForwardedRequest, ForwardedResponse](
     "call_endpoint", ForwardedRequest, ForwardedResponse
 )
-ANSWER_CHECK_INS = Call[list[CheckInRequest], list[bytes | None]](
-    "answer_check_ins", list[CheckInRequest], list[bytes | None]
-)
+# Counts the request, and returns the body of its answer.
+ANSWER_CHECK_IN = Call[CheckInRequest, bytes]("answer_check_in", CheckInRequest, bytes)
 RELEASE_DOWNLOAD = Call[int, None]("release_download", int, None)
 # Raises RefusedError if the device has exceeded the node's rate limit.
 COUNT_REQUEST = Call[str, None]("count_request", str, None)

@@ -4,7 +4,7 @@ import asyncio
 import ctypes
 import mmap
 import os
-from collections.abc import Awaitable, Callable
+from collections.abc import Callable
 from contextlib import AsyncExitStack
 
 from fedpace.extents.store import ExtentStore
@@ -17,10 +17,9 @@ from fedpace.server.directory import NodeDirectory
 from fedpace.server.http.rate_limit import RateLimiter
 from fedpace.server.http.response_tracker import ResponseTracker
 from fedpace.server.http.routing import Route, Router
-from fedpace.server.ingest.admission import Admission
 from fedpace.server.replica.replica import Replica
 from fedpace.server.replica.view import SharedValues, ViewReader, ViewWriter
-from fedpace.server.workers.calls import ANSWER_CHECK_INS, COUNT_REQUEST, CheckInRequest
+from fedpace.server.workers.calls import COUNT_REQUEST
 from fedpace.server.workers.forwarding import ForwardingServer
 from fedpace.server.workers.pool import WorkerSupervisor, choose_worker_count
 from fedpace.server.workers.worker import WorkerConfig
@@ -30,8 +29,6 @@ from fedpace.transport.http.ticket_keys import rotate_ticket_key
 from fedpace.transport.peers import PeerServer
 from fedpace.transport.stream_server import create_listener
 from fedpace.transport.tls import TlsFiles
-
-_CheckInHandler = Callable[[list[CheckInRequest]], Awaitable[list[bytes | None]]]
 
 
 class FrontEnd:
@@ -45,7 +42,7 @@ class FrontEnd:
         self._directory, self._config, self.fork_server = directory, config, fork_server
         self.worker_count = choose_worker_count(config) if fork_server else 0
         self.activity, self.rate_limiter = Activity(), RateLimiter(config.limits)
-        self.channel = Channel()  # For the uploads that the ledger process receives itself.
+        self.channel = Channel()  # For the requests that the ledger process receives itself.
         self._router = Router(self.activity)
         self._responses = ResponseTracker(self._router.handle_request)
         self._pool: WorkerSupervisor | None = None
@@ -96,15 +93,12 @@ class FrontEnd:
         self._view_writer.add_handlers(self.channel)
         self.reader = ViewReader(self.channel, shared)
 
-    def open_routes(
-        self, routes: list[Route], admission: Admission, answer_check_ins: _CheckInHandler
-    ) -> None:
-        admission.add_handlers(self.channel)
-        if self._pool is not None:
-            self._pool.add_handlers(admission.add_handlers)
-            self._pool.add_handlers(
-                lambda worker: worker.add_handler(ANSWER_CHECK_INS, answer_check_ins)
-            )
+    def open_routes(self, routes: list[Route], *handler_sources: Callable[[Channel], None]) -> None:
+        """Each of `handler_sources` adds its handlers to the channel of every process."""
+        for add_handlers in handler_sources:
+            add_handlers(self.channel)
+            if self._pool is not None:
+                self._pool.add_handlers(add_handlers)
         self._router.open_routes(routes, lambda: self.reader.shared.is_limiting_requests)
         self._view_writer.set_download_patterns(
             [(route.name, route.pattern) for route in routes if route.is_immutable]

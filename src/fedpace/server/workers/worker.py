@@ -34,7 +34,7 @@ from fedpace.server.ingest.spool_files import SpoolFiles
 from fedpace.server.ingest.uploads import UPDATE_PATTERN, Ingest
 from fedpace.server.replica.view import SharedValues, View, ViewReader
 from fedpace.server.workers import calls
-from fedpace.server.workers.check_ins import CHECK_IN_PATTERN, CheckInBatcher
+from fedpace.server.workers.check_ins import CHECK_IN_PATTERN, CheckInEndpoint
 from fedpace.server.workers.download_cache import DownloadCache
 from fedpace.server.workers.forwarding import Forwarder
 from fedpace.server.workers.local_extents import LocalExtents
@@ -48,8 +48,9 @@ from fedpace.transport.tls import TlsFiles
 
 # The ledger process, etcd and the sums then get a core first, so versions stay on time.
 _NICENESS = 3
-# Every frame costs the ledger process, which limits the node, a wake-up and two system calls.
-_FRAME_INTERVAL_SECONDS = 0.002
+# Every frame costs the ledger process about 50 microseconds, whatever its size. So all workers
+# together send at most this many per second, on average.
+_MAX_FRAME_RATE, _MINIMUM_FRAME_INTERVAL_SECONDS = 2000, 0.002
 
 
 @dataclass(frozen=True)
@@ -88,7 +89,9 @@ class _Worker:
         self._config, self._schema = config, ModelSchema(config.tensors)
         node, directory = config.node, config.directory
         self._tls, self._activity = TlsFiles(directory.credentials_directory), Activity()
-        self._ledger = ledger = SocketChannel(_FRAME_INTERVAL_SECONDS)
+        self._ledger = ledger = SocketChannel(
+            max(config.worker_count / _MAX_FRAME_RATE, _MINIMUM_FRAME_INTERVAL_SECONDS)
+        )
         self._reader = ViewReader(ledger, shared, self._apply_view)
         self._backpressure = WorkerBackpressure(shared)
         self._peer_server = peer_client = None
@@ -123,9 +126,7 @@ class _Worker:
             authenticator, self._reader, ledger, node.limits, config.worker_count
         )
         self._router, self._forwarder = Router(self._activity), Forwarder(ledger)
-        self._check_ins = CheckInBatcher(
-            self._schema, authenticator, self._reader, ledger, self._forwarder
-        )
+        self._check_ins = CheckInEndpoint(self._schema, authenticator, self._reader, ledger)
         self._extents = LocalExtents(self._store.locations.disk, self._forwarder)
         self._responses = ResponseTracker(self._handle_request)
         self._is_open, self._reported_error_count = False, 0
@@ -140,7 +141,6 @@ class _Worker:
         async with asyncio.TaskGroup() as group:
             self._http_task = group.create_task(self._serve_http(listener))
             group.create_task(self._run_ingest())
-            group.create_task(self._check_ins.run())
             group.create_task(self._backpressure.run())
             group.create_task(release_memory_periodically())
             await self._ledger.connect(ledger_socket)
