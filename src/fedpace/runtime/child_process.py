@@ -16,6 +16,7 @@ from typing import Any, Literal
 import psutil
 
 from fedpace.errors import FedpaceError
+from fedpace.runtime.pickled_values import receive_value, send_value
 
 
 class ChildExitedError(FedpaceError):
@@ -45,10 +46,7 @@ class ChildProcess:
             self.connection.send_bytes(pickled_message)
 
     def receive_message(self) -> Any:
-        try:
-            return self.connection.recv()
-        except (EOFError, OSError) as error:
-            raise ChildExitedError(f"{self.name} ended unexpectedly") from error
+        return self._receive_with(Connection.recv)
 
     async def call(self, *arguments: object) -> Any:
         """Return the result of a child that runs `serve_calls`. Calls run one at a time."""
@@ -85,8 +83,14 @@ class ChildProcess:
 
     def _exchange_messages(self, arguments: tuple[object, ...]) -> Any:
         with suppress(ConnectionError):
-            self.connection.send(arguments)
-        return self.receive_message()
+            send_value(self.connection, arguments)
+        return self._receive_with(receive_value)
+
+    def _receive_with(self, receive: Callable[[Connection], Any]) -> Any:
+        try:
+            return receive(self.connection)
+        except (EOFError, OSError) as error:
+            raise ChildExitedError(f"{self.name} ended unexpectedly") from error
 
     def _release_resources(self) -> None:
         self.wait_for_exit()
@@ -155,11 +159,11 @@ def _kill_process_group(leader_id: int) -> None:
 def serve_calls(connection: Connection, function: Callable[..., object]) -> None:
     """The child's end of `ChildProcess.call`. A FedpaceError goes to the caller."""
     while True:
-        arguments = connection.recv()
+        arguments = receive_value(connection)
         try:
-            connection.send(function(*arguments))
+            send_value(connection, function(*arguments))
         except FedpaceError as error:
-            connection.send(error)
+            send_value(connection, error)
 
 
 def run_child(name: str, function: Callable[..., None], *arguments: object) -> None:

@@ -12,6 +12,7 @@ from itertools import islice
 from multiprocessing.connection import Connection
 from pathlib import Path
 
+import numpy as np
 import structlog
 from threadpoolctl import threadpool_limits
 
@@ -74,7 +75,7 @@ class SumProcesses:
         totals, unreadable_sequences = None, []
         for part, call in zip(parts, calls, strict=True):
             if call.done() and (result := call.result()) is not None:
-                totals = result[0] if totals is None else totals + result[0]
+                totals = result[0] if totals is None else np.add(totals, result[0], out=totals)
                 unreadable_sequences += result[1]
             else:
                 _logger.warning("summing in a thread, since a child process died or is late")
