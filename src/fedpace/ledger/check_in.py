@@ -33,6 +33,8 @@ _MAX_EXCLUDED_WAIT_SECONDS = 900.0
 # A paused upload waits this multiple of the pause, and at least this share of a check-in's wait.
 _PAUSE_WAIT_RATIO, _FIRST_PAUSE_WAIT_SHARE = 3.0, 0.05
 
+RequestedTrial = Comparison | Trial | StageComparison
+
 
 class JobTerms(NamedTuple):
     download_encoding: int = Encoding.FLOAT32
@@ -212,7 +214,7 @@ def build_check_in(
     state: LedgerState,
     features: Set[Feature],
     wait_seconds: float,
-    trial: Comparison | Trial | StageComparison | None = None,
+    trial: RequestedTrial | None = None,
     *,
     is_rollback_new: bool = False,
     canary: Offer | None = None,

@@ -14,6 +14,7 @@ import msgspec
 from fedpace.errors import FedpaceError
 from fedpace.ledger.census_updates import find_presence_key
 from fedpace.ledger.check_in import (
+    RequestedTrial,
     build_check_in,
     compute_wait_seconds,
     has_missed_rollback,
@@ -34,14 +35,12 @@ from fedpace.protocol.messages import (
 )
 from fedpace.protocol.reasons import RefusedError
 from fedpace.protocol.signatures import encode_signed_fields
-from fedpace.released.gate.state import Trial
 from fedpace.rollout import membership
-from fedpace.rollout.state import Offer, StageComparison
+from fedpace.rollout.state import Offer
 from fedpace.runtime.tasks import start_supervised_task
 from fedpace.server.api.validation import ValidationService, parse_cohort
 from fedpace.server.services import Services
 from fedpace.server.workers.calls import ANSWER_CHECK_IN, CheckInRequest
-from fedpace.serving.state import Comparison
 from fedpace.transport.channel import Channel, Reply
 from fedpace.transport.http.messages import parse_integer
 
@@ -119,7 +118,7 @@ class CheckInService:
         self,
         request: CheckInRequest,
         features: frozenset[Feature],
-        trial: Comparison | Trial | StageComparison | None,
+        trial: RequestedTrial | None,
         reply: Reply[bytes],
     ) -> None:
         device_id, validation = request.device_id, self._validation
@@ -142,7 +141,7 @@ class CheckInService:
         request: CheckInRequest,
         features: frozenset[Feature],
         wait_seconds: float,
-        trial: Comparison | Trial | StageComparison | None,
+        trial: RequestedTrial | None,
     ) -> bytes:
         state, headers = self._replica.state, request.headers
         # Only a record changes the state, so until the next one equal keys give equal replies.
