@@ -9,6 +9,7 @@ import pytest
 from fedpace.aggregation.segments import SegmentTask
 from fedpace.ledger.records import Extent
 from fedpace.server.publication import sum_scheduler
+from fedpace.server.publication.holder_selection import HolderDelays, select_holders
 from fedpace.server.publication.sum_scheduler import SumScheduler
 
 HOLDERS = ("first", "second", "third")
@@ -120,3 +121,67 @@ async def test_peer_returns_large_totals_only_if_that_saves_as_many_bytes(
     scheduler = SumScheduler(lambda extent: list(extent.holders), sum_on_node, local_name)
     assert not await scheduler.add_totals(tasks, Totals())
     assert holders == expected_holders
+
+
+def list_ring_holders(node_count):
+    names = [f"node{index}" for index in range(node_count)]
+    return [tuple((names * 2)[index : index + 3]) for index in range(node_count)]
+
+
+@pytest.mark.parametrize("seed", range(20))
+async def test_large_step_adds_each_segment_once_whichever_holders_fail(monkeypatch, seed):
+    monkeypatch.setattr(sum_scheduler, "_MINIMUM_GRACE_SECONDS", 0)
+    generator, holders_by_sequence = random.Random(seed), list_ring_holders(24) * 2
+    failed_holders = {f"node{index}" for index in generator.sample(range(24), 9)}
+
+    async def sum_on_node(holder, tasks, _):
+        await asyncio.sleep(generator.choice([0, 0, 0.001, 0.005]))
+        return None if holder in failed_holders else compute_result(tasks)
+
+    expected_remaining = {
+        sequence
+        for sequence, holders in enumerate(holders_by_sequence)
+        if failed_holders.issuperset(holders)
+    }
+    expected_total = sum(2**sequence for sequence in set(range(48)) - expected_remaining)
+    result = await run_scheduler(sum_on_node, holders_by_sequence)
+    assert result == (expected_total, expected_remaining)
+
+
+async def test_large_step_hedges_a_call_once_half_of_the_others_have_ended(monkeypatch):
+    monkeypatch.setattr(sum_scheduler, "_BASE_HEDGE_SECONDS", 1e6)
+    holders = []
+
+    async def sum_on_node(holder, tasks, _):
+        holders.append(holder)
+        if len(holders) == 1:
+            await asyncio.Event().wait()
+        return compute_result(tasks)
+
+    result = run_scheduler(sum_on_node, list_ring_holders(24))
+    assert await asyncio.wait_for(result, 60) == (2**24 - 1, set())
+    assert len(holders) == 8 + 2  # A third of the ring, and a neighbor on each side of the first.
+
+
+@pytest.mark.parametrize(
+    ("group_bytes", "holder_counts"), [(2**20, range(8, 12)), (2**28, range(13, 19))]
+)
+def test_selection_covers_every_segment_without_the_slow_holders(group_bytes, holder_counts):
+    groups = list_ring_holders(24)
+    slow_holders = {f"node{index}" for index in (0, 1, 7, 12, 13, 20)}
+    selected = select_holders(
+        dict.fromkeys(groups, group_bytes), lambda holder: 2.0 if holder in slow_holders else 0.2
+    )
+    assert all(map(selected.intersection, groups))
+    assert selected.isdisjoint(slow_holders)
+    assert len(selected) in holder_counts  # Large shares stay spread out.
+
+
+def test_holder_delay_rises_at_once_and_fades_without_calls():
+    delays = HolderDelays()
+    delays.add_call("node1", seconds=3.0, byte_count=500_000_000, now=100)
+    assert delays.compute_seconds("node1", now=100) == 2
+    assert delays.compute_seconds("node1", now=160) == 1
+    delays.add_call("node1", seconds=0.0, byte_count=1, now=160)
+    assert delays.compute_seconds("node1", now=160) == 0.5
+    assert delays.compute_seconds("node2", now=160) == 0

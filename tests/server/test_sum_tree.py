@@ -10,20 +10,20 @@ from fedpace.ledger.records import Extent, decode_value, encode_value
 from fedpace.server.publication import sum_tree
 from fedpace.server.publication.sum_scheduler import SumScheduler
 
-NAMES = [f"node{index}" for index in range(16)]
+NAMES = [f"node{index}" for index in range(96)]
 TASKS = [
     SegmentTask(
-        index, Extent("file", 0, 1, 0, tuple((NAMES * 2)[index % 16 :][:3])), [], [], [], []
+        index, Extent("file", 0, 1, 0, tuple((NAMES * 2)[index % 96 :][:3])), [], [], [], []
     )
-    for index in range(64)
+    for index in range(192)
 ]
 
 
 @pytest.mark.parametrize("fault", ["none", "stopped", "hung", "corrupt"])
-@pytest.mark.parametrize("faulty_name", ["node0", "node9"])
-async def test_each_segment_is_added_once(monkeypatch, fault, faulty_name):
+@pytest.mark.parametrize("faulty_index", [0, 9])
+async def test_each_segment_is_added_once(monkeypatch, fault, faulty_index):
     async def sum_on_node(name, share, timeout_seconds):
-        sequences, totals = [task.sequence for task in share], np.zeros((1, 64), np.int64)
+        sequences, totals = [task.sequence for task in share], np.zeros((1, 192), np.int64)
         if name == faulty_name and fault == "hung":
             await asyncio.Event().wait()
         if name == faulty_name and fault != "none":
@@ -40,10 +40,14 @@ async def test_each_segment_is_added_once(monkeypatch, fault, faulty_name):
 
     scheduler = SumScheduler(lambda extent: list(extent.holders), sum_on_node)
     monkeypatch.setattr(scheduler, "compute_hedge_seconds", lambda _: 1e6)
-    totals, group_sizes = np.zeros((1, 64), np.int64), []
+    holders = list(scheduler.plan_shares(TASKS))
+    faulty_name = holders[faulty_index]
+    totals, group_sizes = np.zeros((1, 192), np.int64), []
     remaining = await sum_tree.add_group_totals(scheduler, call_group, TASKS, totals)
-    assert group_sizes == [4] * 4
+    assert (len(holders), group_sizes) == (32, [7, 7, 6, 6, 6])
     assert bool(remaining) == (fault != "none")
     assert await scheduler.add_totals(remaining, totals) == []
-    assert totals.tolist() == [[1] * 64]
-    assert (faulty_name in scheduler.plan_shares(TASKS)) == (fault in ("none", "corrupt"))
+    assert totals.tolist() == [[1] * 192]
+    is_avoided = scheduler._slow_end_times[faulty_name] > 0
+    assert is_avoided == (fault in ("stopped", "hung"))
+    assert not (is_avoided and faulty_name in scheduler.plan_shares(TASKS))

@@ -5,10 +5,11 @@ result cancels every other call that has one of its segments.
 """
 
 import asyncio
+import math
 import statistics
 import time
-from collections import defaultdict, deque
-from collections.abc import Callable, Coroutine, Iterable
+from collections import Counter, defaultdict, deque
+from collections.abc import Callable, Coroutine
 from dataclasses import dataclass
 from typing import Any
 
@@ -17,6 +18,11 @@ import structlog
 from fedpace.aggregation.segments import SegmentTask, SumResult
 from fedpace.aggregation.sums import IntegerArray
 from fedpace.ledger.records import Extent
+from fedpace.server.publication.holder_selection import (
+    SUM_BYTES_PER_SECOND,
+    HolderDelays,
+    select_holders,
+)
 
 # A call is late after the base, twice the median of recent calls, and the time for its bytes. The
 # median keeps nodes that are all short of CPU from repeating each other's work.
@@ -31,6 +37,10 @@ _LATE_CALL_SECONDS = 4.0
 _SLOW_HOLDER_SECONDS = 30.0
 # Totals of up to this size return within about the latency of a call.
 _FREE_TOTALS_BYTES = 8 << 20
+# With this many holders, a step asks only some, and nearly every step has a late call.
+_LARGE_STEP_HOLDER_COUNT = 8
+# Once half of such a step's calls have ended, a call gets as long again, and at least this long.
+_MINIMUM_GRACE_SECONDS = 0.5
 
 # Takes a holder, its share and a timeout in seconds. Returns None if the holder failed.
 SumFunction = Callable[[str, list[SegmentTask], float], Coroutine[Any, Any, SumResult | None]]
@@ -46,10 +56,14 @@ class _Call:
     start_time: float
     base_seconds: float
     bytes_per_second: float = _MINIMUM_BYTES_PER_SECOND
+    max_delay_seconds: float = math.inf  # Beyond the time for summing its bytes.
 
     @property
     def hedge_time(self) -> float:
-        return self.start_time + self.base_seconds + self.byte_count / self.bytes_per_second
+        return self.start_time + min(
+            self.base_seconds + self.byte_count / self.bytes_per_second,
+            self.max_delay_seconds + self.byte_count / SUM_BYTES_PER_SECOND,
+        )
 
 
 _Calls = dict[asyncio.Task[SumResult | None], _Call]
@@ -66,12 +80,13 @@ class SumScheduler:
         self._local_name = local_name
         self._recent_seconds = deque([0.0], _RECENT_CALL_COUNT)
         self._slow_end_times: defaultdict[str, float] = defaultdict(float)  # By holder.
+        self._delays = HolderDelays()
 
     def plan_shares(
         self, tasks: list[SegmentTask], totals_bytes: int = 0
     ) -> dict[str, list[SegmentTask]]:
         """Return the shares that `add_totals` would try first, by holder."""
-        return self._assign_tasks(tasks, defaultdict(set), totals_bytes)
+        return self._assign_tasks(tasks, defaultdict(set), totals_bytes, self._is_large(tasks))
 
     def compute_hedge_seconds(self, share: list[SegmentTask]) -> float:
         byte_count = sum(task.extent.length for task in share)
@@ -85,14 +100,22 @@ class SumScheduler:
         remaining = {task.sequence: task for task in tasks}
         tried_sequences: defaultdict[str, set[int]] = defaultdict(set)  # By holder.
         calls: _Calls = {}
+        is_large, start_time = self._is_large(tasks), time.monotonic()
+        result_count, max_delay_seconds = 0, math.inf
         try:
             while True:
                 now = time.monotonic()
+                has_half_ended = result_count >= max(len(calls), 1)
+                if is_large and has_half_ended and math.isinf(max_delay_seconds):
+                    seconds = now - start_time
+                    max_delay_seconds = seconds + max(seconds, _MINIMUM_GRACE_SECONDS)
+                    for call in calls.values():
+                        call.max_delay_seconds = max_delay_seconds
                 timely = (call.sequences for call in calls.values() if now < call.hedge_time)
                 waiting = [remaining[item] for item in sorted(set(remaining).difference(*timely))]
-                shares = self._assign_tasks(waiting, tried_sequences, totals.nbytes)
+                shares = self._assign_tasks(waiting, tried_sequences, totals.nbytes, is_large)
                 for holder, share in shares.items():
-                    self._start_call(calls, holder, share)
+                    self._start_call(calls, holder, share, max_delay_seconds)
                 if not calls:
                     return list(remaining.values())
                 delays = (call.hedge_time - now for call in calls.values() if now < call.hedge_time)
@@ -102,14 +125,24 @@ class SumScheduler:
                 for future in done:
                     # An earlier result of this batch may have cancelled the call.
                     if future in calls:
-                        for sequence in self._finish_call(calls, future, totals, tried_sequences):
+                        sequences = self._finish_call(calls, future, totals, tried_sequences)
+                        result_count += bool(sequences)
+                        for sequence in sequences:
                             del remaining[sequence]
         finally:
             for future in calls:
                 future.cancel()
 
+    def _is_large(self, tasks: list[SegmentTask]) -> bool:
+        holders = {holder for task in tasks for holder in task.extent.holders}
+        return len(holders) >= _LARGE_STEP_HOLDER_COUNT
+
     def _assign_tasks(
-        self, tasks: Iterable[SegmentTask], tried_sequences: dict[str, set[int]], totals_bytes: int
+        self,
+        tasks: list[SegmentTask],
+        tried_sequences: dict[str, set[int]],
+        totals_bytes: int,
+        is_large: bool,
     ) -> dict[str, list[SegmentTask]]:
         """Give each task to its least loaded holder that is reachable and not tried yet.
 
@@ -120,16 +153,25 @@ class SumScheduler:
         assigned_bytes = {self._local_name: 0}
         entry_bytes = max(0, totals_bytes - _FREE_TOTALS_BYTES)
         now = time.monotonic()
-        for task in tasks:
+        holder_lists = [
+            tuple(
+                holder
+                for holder in self._list_reachable_holders(task.extent)
+                if task.sequence not in tried_sequences[holder]
+            )
+            for task in tasks
+        ]
+        selected = self._select_holders(tasks, holder_lists, now) if is_large else set()
+        for task, holders in zip(tasks, holder_lists, strict=True):
             candidates = [
                 (
                     now < self._slow_end_times[holder],
+                    holder not in selected,
                     assigned_bytes.get(holder, entry_bytes),
                     index,
                     holder,
                 )
-                for index, holder in enumerate(self._list_reachable_holders(task.extent))
-                if task.sequence not in tried_sequences[holder]
+                for index, holder in enumerate(holders)
             ]
             if candidates:
                 holder = min(candidates)[-1]
@@ -138,10 +180,24 @@ class SumScheduler:
                 assigned_bytes[holder] = assigned_bytes.get(holder, 0) + task.extent.length
         return shares
 
+    def _select_holders(
+        self, tasks: list[SegmentTask], holder_lists: list[tuple[str, ...]], now: float
+    ) -> set[str]:
+        def get_delay_seconds(holder: str) -> float:
+            avoided_seconds = _SLOW_HOLDER_SECONDS * (now < self._slow_end_times[holder])
+            return self._delays.compute_seconds(holder, now) + avoided_seconds
+
+        byte_counts = Counter[tuple[str, ...]]()
+        for task, holders in zip(tasks, holder_lists, strict=True):
+            byte_counts[holders] += task.extent.length
+        return select_holders(byte_counts, get_delay_seconds)
+
     def _compute_base_seconds(self) -> float:
         return _BASE_HEDGE_SECONDS + 2 * statistics.median(self._recent_seconds)
 
-    def _start_call(self, calls: _Calls, holder: str, share: list[SegmentTask]) -> None:
+    def _start_call(
+        self, calls: _Calls, holder: str, share: list[SegmentTask], max_delay_seconds: float
+    ) -> None:
         call = _Call(
             holder,
             sequences={task.sequence for task in share},
@@ -150,6 +206,7 @@ class SumScheduler:
             base_seconds=self._compute_base_seconds(),
         )
         timeout_seconds = call.hedge_time - call.start_time + _LATE_CALL_SECONDS
+        call.max_delay_seconds = max_delay_seconds  # It does not shorten the timeout.
         calls[asyncio.create_task(self._sum_on_node(holder, share, timeout_seconds))] = call
 
     def _finish_call(
@@ -169,6 +226,7 @@ class SumScheduler:
         totals += partial_totals.reshape(totals.shape)
         summed_sequences = call.sequences.difference(unreadable_sequences)
         self._recent_seconds.append(now - call.start_time)
+        self._delays.add_call(call.holder, now - call.start_time, call.byte_count, now)
         for other_future, other in list(calls.items()):
             if not summed_sequences.isdisjoint(other.sequences):
                 other_future.cancel()
@@ -185,4 +243,5 @@ class SumScheduler:
     def _mark_slow(self, call: _Call) -> None:
         now = time.monotonic()
         _logger.warning("slow holder", holder=call.holder, seconds=round(now - call.start_time, 1))
+        self._delays.add_call(call.holder, now - call.start_time, call.byte_count, now)
         self.avoid_holder(call.holder)

@@ -18,8 +18,8 @@ from fedpace.aggregation.sums import IntegerArray
 from fedpace.server.publication.sum_scheduler import SumFunction, SumScheduler
 from fedpace.transport.calls import Call
 
-# With fewer, the further hop takes longer than the transfers that it saves.
-MINIMUM_HOLDER_COUNT = 8
+# With fewer, the further hop and its slowest link take longer than the transfers that it saves.
+MINIMUM_HOLDER_COUNT = 25
 # The publisher waits this much longer for a group than the group's first holder waits for the rest.
 _RETURN_SECONDS = 1.0
 # Once half of the calls have ended, the others get as long again, and at least this long. A holder

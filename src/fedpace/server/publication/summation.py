@@ -18,6 +18,7 @@ from fedpace.server.publication.missing_segments import MissingSegments
 from fedpace.server.publication.sum_process import SumProcesses
 from fedpace.server.publication.sum_scheduler import SumScheduler
 from fedpace.server.publication.sum_tree import (
+    MINIMUM_HOLDER_COUNT,
     SUM_GROUP,
     GroupReply,
     GroupRequest,
@@ -67,7 +68,8 @@ class Summation:
         """Return the totals, and the sequences of the segments that no node could read."""
         schema, totals = plan.selection.schema, plan.create_totals()
         tasks = await asyncio.to_thread(build_segment_tasks, plan)
-        tasks = await add_group_totals(self._scheduler, self._sum_on_group, tasks, totals)
+        if len(self._replica.state.members) >= MINIMUM_HOLDER_COUNT:
+            tasks = await add_group_totals(self._scheduler, self._sum_on_group, tasks, totals)
         remaining_tasks = await self._scheduler.add_totals(tasks, totals)
         # What no reachable holder has may still be on another node or in the archive.
         unreadable_sequences = set()
