@@ -50,7 +50,8 @@ class _HighestNumbers:
         return len(self._numbers)
 
     def add_file(self, file_name: str) -> None:
-        if name := parse_file_name(file_name):
+        # Only a CloseRecord closes a payload file, and nearly every file is one.
+        if not has_kind(file_name, "payload") and (name := parse_file_name(file_name)):
             highest = self._numbers.get(name[:2], (-1, -1))
             self._numbers[name[:2]] = max(highest, (name.incarnation, name.number))
 
@@ -103,7 +104,7 @@ class GarbageCollector:
         # Of an unreadable start of replay: its sequence, and each process's last file number.
         self._replay_bounds: tuple[int, dict[str, int]] | None = None
         # As of the last pass, which had indexed every record through `RetainedSet.sequence`.
-        self._last_pass: tuple[RetainedSet, dict[str, set[Extent]]] | None = None
+        self._last_pass: tuple[RetainedSet, dict[str, list[Extent]]] | None = None
         self.pinned_files: list[PinnedFile] = []  # Of the last pass that finished.
         self._archived_files = ArchivedFiles(store)
         self.unverified_files: dict[str, ArchivedFile] = {}  # The garbage that the same pass kept.
@@ -148,11 +149,11 @@ class GarbageCollector:
         self._retention_start_sequence = retained.retention_start_sequence
         await self._index_seals(retained)
         await self._index_references(retained)
-        for extent in retained.live_extents:
-            self._highest_numbers.add_file(extent.file_name)
-        live_extents: defaultdict[str, set[Extent]] = defaultdict(set)
+        for file_name in {extent.file_name for extent in retained.live_extents}:
+            self._highest_numbers.add_file(file_name)
+        live_extents: defaultdict[str, list[Extent]] = defaultdict(list)
         for extent in [*retained.live_extents, *replay_extents]:
-            live_extents[extent.file_name].add(extent)
+            live_extents[extent.file_name].append(extent)
         self._last_pass, file_count, pinned_files = (retained, live_extents), 0, []
         unverified_files = {}
         async for file_names in disk.iterate_file_names():
