@@ -42,7 +42,6 @@ _COMMANDS: dict[str, Callable[..., None]] = {
     "load": remote.generate_load,
     "load-burst": remote.generate_burst,
     "load-probes": remote.generate_probes,
-    "monitor": remote.monitor_node,
     "check": remote.check_cluster,
     "report": remote.report_results,
 }

@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+import shutil
 import time
 from collections.abc import Iterator
 from functools import partial
@@ -29,6 +30,7 @@ _LABEL_BATCH_SIZE, _LABEL_VALUE_COUNT = 4_000_000, 50
 def generate_devices(directory: Path, *, first_index: int, device_count: int) -> None:
     """Add the load's devices from `first_index` on. No node may have started."""
     directories = [NodeDirectory(path) for path in sorted(directory.glob("node*"))]
+    directories = [item for item in directories if item.bootstrap_path.exists()]  # The voters.
     member = load_node_config(directories[0]).get_own_member()
     manifest = decode_value(directories[0].bootstrap_path.read_bytes(), Manifest)
     device_ids = (f"meter-{index}" for index in range(first_index, first_index + device_count))
@@ -51,6 +53,8 @@ def generate_devices(directory: Path, *, first_index: int, device_count: int) ->
                     apply_label_record(state, msgspec.structs.replace(record, revision=revision))
             await write_bootstrap(directories, store, state, [])
 
+    for other in directories[1:]:  # They get a copy of the first one's files.
+        shutil.rmtree(other.files_directory)
     asyncio.run(write_seal())
 
 

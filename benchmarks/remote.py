@@ -1,20 +1,23 @@
 """Benchmarks over several machines. Their clocks must agree to a fraction of a second."""
 
-import json
-import time
 from pathlib import Path
 from typing import Annotated
 
 import msgspec
-import psutil
-from typer import Argument, Option
+from typer import Argument, BadParameter, Option
 
 from benchmarks import installation, options
 from benchmarks.load.processes import LoadPlan, LoadRun
 from benchmarks.load.results import LoadResult, merge_results
-from benchmarks.load.workloads import SLOW_LINK_KILOBITS_PER_SECOND, Burst, CheckInProbes, Cycles
+from benchmarks.load.workloads import (
+    SLOW_LINK_KILOBITS_PER_SECOND,
+    Burst,
+    CheckInProbes,
+    Cycles,
+    Workload,
+)
 from benchmarks.report import print_report, summarize_burst, summarize_counts, summarize_cycles
-from benchmarks.resources import create_memory_sampler, measure_cpu_seconds, measure_own_cpu_seconds
+from benchmarks.timing.workloads import LatenciesByNode, PopulationCheckIns
 from fedpace.deployment.connection import load_connection
 
 _Directory = Annotated[Path, Argument(help="The installation, or its admin/ directory.")]
@@ -43,13 +46,22 @@ def generate_load(
     process_count: options.ProcessCount = 2,
     seed: options.Seed = 0,
     audit_stride: options.AuditStride = 1,
+    job_fraction: Annotated[
+        float | None,
+        Option(min=0, max=1, help="Send check-ins at --rate, and run this share of their jobs."),
+    ] = None,
 ) -> None:
     """Send this machine's share of the cycles. Rate and concurrency are totals over machines."""
+    workload: Workload = Cycles(
+        duration_seconds, device_count, concurrency, rate, reconnects, is_compact=is_compact
+    )
+    if job_fraction is not None:
+        if rate is None:
+            raise BadParameter("--job-fraction needs --rate")
+        workload = PopulationCheckIns(duration_seconds, device_count, rate, job_fraction)
     plan = LoadPlan(
         directory,
-        Cycles(
-            duration_seconds, device_count, concurrency, rate, reconnects, is_compact=is_compact
-        ),
+        LatenciesByNode(workload),
         start_time,
         process_count,
         seed=seed,
@@ -82,15 +94,10 @@ def generate_burst(
 ) -> None:
     """Send this machine's share of a burst, with `Expect`. Devices are a total over machines."""
     base = installation.fetch_check_in(load_connection(directory))
+    link_speeds = SLOW_LINK_KILOBITS_PER_SECOND if is_slow else None
     plan = LoadPlan(
         directory,
-        Burst(
-            base,
-            device_count,
-            True,
-            SLOW_LINK_KILOBITS_PER_SECOND if is_slow else None,
-            is_compact=is_compact,
-        ),
+        LatenciesByNode(Burst(base, device_count, True, link_speeds, is_compact=is_compact)),
         start_time,
         process_count,
         audit_stride=audit_stride,
@@ -118,43 +125,6 @@ def generate_probes(
             "by_second": [histogram.compute_percentile(99) for histogram in histograms],
         }
     )
-
-
-def monitor_node(
-    process_id: int, start_time: options.StartTime, duration_seconds: options.DurationSeconds = 30
-) -> None:
-    """Print the busy cores of a node's process tree and what its machine lost."""
-    with create_memory_sampler(lambda: [process_id]) as memory:
-        time.sleep(max(0.0, start_time - time.time()))
-        start_counters = _read_counters(process_id)
-        times = psutil.cpu_times_percent(duration_seconds)
-        changes = {
-            name: value - start_counters[name] for name, value in _read_counters(process_id).items()
-        }
-    report = {
-        name: round(changes[name] / duration_seconds, 2)
-        for name in ("node_cores", "ledger_cores", "sent_mb", "received_mb")
-    }
-    report |= {
-        "machine_busy_percent": round(100 - times.idle - times.iowait),
-        "steal_percent": times.steal,
-        "retransmitted_percent": round(100 * changes["RetransSegs"] / changes["OutSegs"], 3),
-        "peak_memory_mib": round(memory.peak),
-    }
-    print(json.dumps(report))
-
-
-def _read_counters(process_id: int) -> dict[str, float]:
-    lines = Path("/proc/net/snmp").read_text().splitlines()
-    names, values = (line.split()[1:] for line in lines if line.startswith("Tcp:"))
-    interfaces = psutil.net_io_counters(pernic=True).values()
-    return dict(zip(names, map(float, values), strict=True)) | {
-        "node_cores": measure_cpu_seconds([process_id]),
-        "ledger_cores": measure_own_cpu_seconds([process_id]),
-        # A tunnel's traffic also passes its underlying interface.
-        "sent_mb": max(item.bytes_sent for item in interfaces) / 1e6,
-        "received_mb": max(item.bytes_recv for item in interfaces) / 1e6,
-    }
 
 
 def check_cluster(

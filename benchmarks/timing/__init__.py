@@ -1,0 +1,1 @@
+"""Where the time of a run on several machines goes. See journal/where-time-goes.md."""
