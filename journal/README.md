@@ -68,6 +68,7 @@ Each file records one design decision: the problem, every option with its number
 - [Snapshots outside the gate](etcd-snapshots.md)
 - [Status reports the gate's evidence](status-evidence.md)
 - [Steps in a large cluster](sum-tree.md)
+- [Where the time goes at full size](where-time-goes.md)
 - [The baseline](baseline.md)
 - [The data cap, and cached downloads](data-cap.md)
 - [A meter's bytes per month](meter-bytes.md)

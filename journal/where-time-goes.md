@@ -8,3 +8,73 @@ One machine of 32 cores cannot hold 24 nodes of eight cores and their load, and 
 2. How many check-ins of that population do eight nodes answer, and what limits them? This reuses the same machines.
 3. Where do the seconds of the burst of 15,000 uploads go when etcd's leader is killed? Three nodes and six load machines.
 4. Where do the milliseconds of an upload go at 400 cycles/s on two of three nodes of four cores, without and with packet loss? Three nodes and a load machine.
+
+## Method
+
+The machines are AMD EPYC virtual machines, 2 to 3 ms apart, whose traffic passes tunnels that use their own cores. Their speeds vary between runs, and by more than a factor of 2 between machines. All runs use TLS, 50,000 values, a new connection per cycle and log-normal activity.
+
+```sh
+python -m benchmarks network HOST:PORT... --index $INDEX --start-time $T   # The links' limit.
+python -m benchmarks rooflines                                             # The disk's and the cores'.
+python -m benchmarks.timing.spans run/node1/spans.jsonl serve node1        # Instead of `fedpace serve`.
+python -m benchmarks.timing.sampler $STOP_TIME $PID > run/node1/machine.jsonl   # On every machine.
+python -m benchmarks load admin run/load0/result.json --start-time $T --devices 40000000 \
+  --concurrency 16000 --duration 35 --audit-stride 50 --machine-index 0 --machine-count 16 --processes 7
+python -m benchmarks.timing.report run $T 13 35
+```
+
+For check-ins, `--rate 45000 --job-fraction 0.01` replaces `--concurrency`. `benchmarks.generated_devices` puts the 40 million devices into the first seal, which takes 3.5 minutes. Release 0.2.0's runs began with an empty device table.
+
+The generator checks each download's digest and each receipt, and then fetches final receipts: all in a burst, and 2 to 20% otherwise. Afterwards the ledger's count is compared with the acknowledgements.
+
+| Limit, measured on the same machines | Slowest | Median | Fastest |
+|---|---|---|---|
+| TCP in both directions at once, 24 machines, MB/s | 93 | 262 | 460 |
+| Synchronous disk writes, MB/s | 865 | 1,520 | 2,520 |
+| SHA-256, AES-GCM and the sums of 200 KB, µs | 314 | 220 | 173 |
+
+## Before the changes (`0998d574`)
+
+Each column is one run, and further runs are in parentheses. A share is that of the surviving nodes' core time, from the kernel's counters. Steal time is what the host withheld.
+
+| | 24 nodes, 40 million devices, publisher killed | 8 nodes, 45,000 check-ins/s offered | Burst of 15,000, leader killed | 400 cycles/s, 2 of 3 nodes |
+|---|---|---|---|---|
+| Goal | 20,000 cycles/s | All, with p99 1 s | p99 6 s | Upload p99 100 ms |
+| **Measured** | **7,050/s** (5,000 during the rebuild) | **20,700/s**, p99 8.0 s (12,000/s with 0.58 s) | **p99 30.7 s**, p97 7.5 s (p99 11.1 s) | **p99 227 ms** (341; 266 with 0.5% loss) |
+| **Limit** | 18,000/s | 97,000/s | 5.0 to 11.4 s | 12 ms |
+| How it is counted | The survivors' link rates, over 300 KB each way | 58 cores that are not stolen, over 0.15 ms of P-256 and 0.43 ms in the tunnels | 1.5 GB into each survivor, at these machines' 132 to 299 MB/s | Four round trips and two fsyncs |
+| Ratio to the limit | 2.6 | 4.7 | About 1, but for the timeouts | 19; the median 7.7 |
+| Check-in: p50, p99 | 0.37, 1.28 s | 0.71, 8.0 s | Of other devices: p99 2.4 s | 131, 373 ms |
+| Download: p50, p99 | 0.07, 0.61 s | 0.12, 1.07 s | | 40, 206 ms |
+| Upload: p50, p99 | 1.50, 5.06 s | 0.54, 1.73 s | 5.4, 30.7 s | 93, 227 ms |
+| Phase finished on 50%, 90%, all machines | A step's totals returned: 1.7, 2.9, 4.3 s | The same: 0.28, 0.41, 0.48 s | Uploads: 5.4, 7.3, 31 s; both nodes alike | A step's totals: 0.18 s on both |
+| Workers | 20% | 67% | 38% | 29% |
+| Ledger process | 5% | 4% | 4% | 11% |
+| Sums and the policy | 2% | 0% | 8% | 3% |
+| etcd | 1%; 14% on its leader | 1% | 3% | 11% |
+| Tunnels | 11% | 15% | 16% | 12% |
+| Steal | 16% | 9% | 7% | 5% |
+| Idle | **44%** | **3%** | 21% | 28% |
+| Sending: the busier direction over the link's rate | 54% | 10% | **About 100%** | 17% |
+| The disk is busy | 18% | 11% | 29% | 25% |
+| An upload waits in the node for, mean | The commit limit 1,100 ms, the commit 356, copies 134, its body 55 | A check-in: the barrier 220 ms, the worker's loop 100; and 400 before it is read | Memory and its body 2,250 ms, a segment's start 375, copies 410, the commit 260 | The commit 26 ms, copies 18, its body 12, a segment's start 7, admission 5 |
+| Why the last were last | Slower machines: the five with the slowest uploads lost 23 to 41% to steal. The step waits for all | Overload; all nodes were equally full | A fault: 294 connections missed the killed node's reset | Workers wait for a core as long as they run |
+
+**No acknowledged update was lost, and no answer was wrong.** The ledger's count equalled the acknowledgements in every run with retries, but for one late upload of an earlier, overloaded run. The last versions of two bursts and of the run with 400 cycles/s were replayed.
+
+### What limits each
+
+- **24 nodes wait for each other.** A holder sums its share in 0.24 s, but its 2.4 MB of totals take 0.5 to 2.5 s for each of two hops. A step then lasts 5 s, the commit limit starts, and the rate swings between 2,500 and 12,000/s. The limit shortens nothing, since a small step is as slow as a large one. A commit takes 356 ms, although etcd's append takes 96. Garbage collection was 14 to 23% of the ledger process. 65% of the downloads were float32.
+- **Check-ins are bound by the workers' handshakes,** at 1.8 ms each. The guess that the ledger process would be the limit was wrong: it used 0.3 cores. Under overload, the rate decayed from 33,000 to 17,000/s, and 227,000 attempts timed out instead of being refused.
+- **The burst is bound by the links.** Without a kill it took 7.4 s too, because each of three nodes receives every payload. Full links raise etcd's append from 12 to over 100 ms. The generator lacked the shipped client's failover, hence the 30 s.
+- **400 cycles/s are bound by fixed costs.** There are 293 segments and 188 appends per second for 395 uploads, so batching saves little, and a cycle costs 13 CPU-ms against 8 at 7,000/s.
+
+### Traffic that it handles badly
+
+| Traffic | Result |
+|---|---|
+| 20,000 jobs/s offered to 8 nodes that carry 4,200, with one attempt of 10 s | **244 acknowledgements/s.** Check-in admitted every job, transfers filled the links, etcd's append took 2.2 s, and nodes reported no quorum. Of 132,000 stored updates, 106,000 were never acknowledged |
+| A seal with 40 million devices | 400,000 random updates touch every page, so it writes all 2.9 GB to each voter: 39 s idle, and 57 s under load. After a takeover, the former publisher went on with its own for 62 s |
+| The start of nodes without a vote | 21 took 115 to 132 s to load that state, of which 40 s were the voters' start. A voter takes 17 to 22 s |
+| A burst of 60,000, leader killed | 39 s and 2.3 GB, so time is linear. Other check-ins had a p99 of 7.8 s |
+| A burst of 15,000 at 20 to 250 kbit/s, leader killed | p99 9.9 s beyond the transfer |
