@@ -54,7 +54,7 @@ def get_longest_gap(times: list[float], start: float, end: float) -> float:
 
 
 def measure_stalls(evidence: Evidence) -> dict[str, Stalls]:
-    """The acknowledgement stall is that of the slowest node which the fault left alone."""
+    """The acknowledgement stall is that of the slowest node without this or an open fault."""
     node_times = defaultdict(list)
     for request in evidence.acknowledgements.values():
         node_times[request.node_index].append(request.end)
@@ -62,7 +62,9 @@ def measure_stalls(evidence: Evidence) -> dict[str, Stalls]:
     publication_times = evidence.publication_times
 
     def measure_acknowledgement_stall(fault: Event, start: float, end: float) -> float:
-        healthy = [times for index, times in node_times.items() if index not in fault.node_indexes]
+        earlier_faults = (item for item in evidence.faults if item.start < start < item.end)
+        indexes = {index for item in (fault, *earlier_faults) for index in item.node_indexes}
+        healthy = [times for index, times in node_times.items() if index not in indexes]
         return max(get_longest_gap(times, start, end) for times in healthy or [all_times])
 
     stalls: dict[str, Stalls] = defaultdict(Stalls)

@@ -712,6 +712,18 @@ def test_stall_lasts_from_the_fault_to_the_next_progress() -> None:
     assert (stalls.acknowledgement_seconds, stalls.publication_seconds) == ([9.0], [9.6])
 
 
+@pytest.mark.parametrize(("loss_end", "expected_seconds"), [(10, 13.5), (30, 9.0)])
+def test_stall_omits_only_a_node_that_is_still_lost(
+    loss_end: float, expected_seconds: float
+) -> None:
+    history = create_history()
+    history.run.events.append(Event("lose_node", 5, loss_end, [3]))
+    evidence = Evidence(history)
+    key, acknowledgement = next(iter(evidence.acknowledgements.items()))
+    evidence.acknowledgements[key] = replace(acknowledgement, node_index=3, end=4)
+    assert measure_stalls(evidence)["partition_node"].acknowledgement_seconds == [expected_seconds]
+
+
 @pytest.mark.parametrize(("factor", "is_correct"), [(1.0, True), (0.5, False), (1.5, False)])
 def test_step_error_detects_a_missing_or_repeated_update(factor: float, is_correct: bool) -> None:
     # Updates a and b have the same payload, and the weight 0.5 each.
