@@ -109,6 +109,10 @@ class Failover:
                 f"the ledger had no quorum for {TIMEOUT_SECONDS} s: {cause}"
             ) from None
 
+    def compute_probe_delay(self) -> float:
+        """Return the seconds after which a request to the preferred voter is late."""
+        return self._compute_delay(_MINIMUM_PROBE_DELAY_SECONDS)
+
     def close(self) -> None:
         if self._probe is not None:
             self._probe.cancel()
@@ -121,7 +125,7 @@ class Failover:
         return next((voter for voter in self.voters if voter.name == self._node_name), default)
 
     async def _wait_for_answer(self, task: asyncio.Future[Any], grace_seconds: float) -> bool:
-        await asyncio.wait([task], timeout=self._compute_delay(_MINIMUM_PROBE_DELAY_SECONDS))
+        await asyncio.wait([task], timeout=self.compute_probe_delay())
         if not task.done():
             await asyncio.wait([task, self._start_probe()], return_when=asyncio.FIRST_COMPLETED)
         if not task.done():

@@ -4,7 +4,8 @@ The watch always starts at the current revision and is never trusted to be compl
 3.4.31 and 3.5.13 can lose events, and a member that is cut off keeps the stream open but silent.
 
 A watch wakes etcd and the node for each record. In a large cluster, a node without a vote therefore
-reads records in batches: when a request needs them, and otherwise at each poll of the head.
+reads records in batches: when a request needs them, and otherwise at each poll of the head. It
+gets them from a voter's memory if it can.
 """
 
 import asyncio
@@ -19,6 +20,7 @@ from fedpace.log.etcd import keyspace
 from fedpace.log.etcd.failover import LARGE_CLUSTER_FACTOR, Failover, start_task
 from fedpace.log.etcd.gateway import CompactedError, Gateway
 from fedpace.log.etcd.keyspace import Position
+from fedpace.log.etcd.recent_records import RecentRecords
 from fedpace.log.ledger_log import TrimmedError
 
 # How long the watch may trail a known head before a range read replaces it.
@@ -34,7 +36,14 @@ RETRY_SECONDS = 0.1
 
 
 class Follower:
-    def __init__(self, gateway: Gateway, failover: Failover, head: Position) -> None:
+    def __init__(
+        self,
+        gateway: Gateway,
+        failover: Failover,
+        head: Position,
+        recent_records: RecentRecords | None = None,
+    ) -> None:
+        self._recent_records = recent_records
         self._gateway = gateway
         self._failover = failover
         self._head = head
@@ -57,12 +66,10 @@ class Follower:
         try:
             while True:
                 records, position = self._take_buffered_records(position)
-                if records:
-                    yield records
-                elif self._head <= position:
+                if not records and self._head <= position:
                     self._changed.clear()
                     await self._changed.wait()
-                elif not await self._wait_for_watch(position):
+                elif not records and not await self._wait_for_watch(position):
                     try:
                         records, position = await self._read_records(position, read_count)
                     except CompactedError as error:
@@ -71,7 +78,10 @@ class Follower:
                         await asyncio.sleep(RETRY_SECONDS)
                     else:
                         read_count = keyspace.compute_read_count(records, read_count)
-                        yield records
+                if records:
+                    if self._recent_records is not None and self.should_watch():
+                        self._recent_records.add_records(records, position)
+                    yield records
         finally:
             for task in tasks:
                 task.cancel()
@@ -129,6 +139,12 @@ class Follower:
         return self._watch_revision > position.revision
 
     async def _read_records(self, after: Position, count: int) -> tuple[list[bytes], Position]:
+        if self._recent_records is not None and not self.should_watch():
+            voter, delay_seconds = self._failover.preferred, self._failover.compute_probe_delay()
+            batch = await self._recent_records.read_records(voter, after, self._head, delay_seconds)
+            if batch is not None:
+                self.observe_head(batch[1])
+                return batch
         return await self._failover.run_request(
             lambda voter: keyspace.read_records(self._gateway, voter, after, self._head, count)
         )

@@ -13,9 +13,11 @@ from fedpace.log.etcd.follower import RETRY_SECONDS, Follower
 from fedpace.log.etcd.gateway import CompactedError
 from fedpace.log.etcd.keyspace import LogRoot, Position
 from fedpace.log.etcd.pinned_gateway import PinnedGateway
+from fedpace.log.etcd.recent_records import RecentRecords
 from fedpace.log.etcd.roster import Roster, VoterState
 from fedpace.log.ledger_log import LedgerLog, Manifest, TrimmedError
 from fedpace.log.log_encoding import validate_record_size
+from fedpace.transport.peers import PeerClient, PeerServer
 from fedpace.transport.tls import TlsFiles
 
 _Result = TypeVar("_Result")
@@ -39,6 +41,11 @@ class EtcdLog(LedgerLog):
         self._failover = Failover(self._gateway, voters, node_name)
         self._followers: set[Follower] = set()
         self._sequence_offset: int | None = None
+        self._recent_records: RecentRecords | None = None
+
+    def share_records(self, server: PeerServer, client: PeerClient) -> None:
+        """Exchange recent records with other nodes. Call it before `follow_records`."""
+        self._recent_records = RecentRecords(server, client, lambda: self._gateway.cluster_id)
 
     def list_voters(self) -> list[Member]:
         return self._failover.voters
@@ -93,7 +100,7 @@ class EtcdLog(LedgerLog):
 
     async def follow_records(self, after_sequence: int) -> AsyncGenerator[list[bytes], None]:
         position, head = await self._find_start(after_sequence)
-        follower = Follower(self._gateway, self._failover, head)
+        follower = Follower(self._gateway, self._failover, head, self._recent_records)
         self._followers.add(follower)
         try:
             async with contextlib.aclosing(follower.follow_records(position)) as batches:

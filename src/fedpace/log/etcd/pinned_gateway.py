@@ -29,7 +29,7 @@ _logger = structlog.get_logger()
 class PinnedGateway(Gateway):
     def __init__(self, tls: TlsFiles, *, verifies_numbering: bool) -> None:
         super().__init__(tls, verifies_numbering=verifies_numbering)
-        self._cluster_id: int | None = None
+        self.cluster_id: int | None = None
         self._refused_origins: defaultdict[int, set[URL]] = defaultdict(set)  # By cluster_id.
         # Another cluster has committed at two voters' addresses, so this one has no quorum left.
         self.superseded = asyncio.Event()
@@ -42,10 +42,10 @@ class PinnedGateway(Gateway):
         url = url.with_path("/v3/kv/deleterange").with_query(_VERIFICATION_QUERY)
         data = await self.send_request("POST", url, msgspec.json.encode(BARRIER_REQUEST))
         cluster_id = decode_response(data, RangeResponse).header.cluster_id
-        if self._cluster_id not in (None, cluster_id):
+        if self.cluster_id not in (None, cluster_id):
             message = (
                 f"etcd at {url.origin()} has cluster_id={cluster_id:x}, expected "
-                f"{self._cluster_id:x}; if the installation was recovered, stop this node"
+                f"{self.cluster_id:x}; if the installation was recovered, stop this node"
             )
             if url.origin() not in (origins := self._refused_origins[cluster_id]):
                 origins.add(url.origin())
@@ -53,7 +53,7 @@ class PinnedGateway(Gateway):
             if len(origins) >= 2:
                 self.superseded.set()
             raise UnavailableError(message)
-        self._cluster_id = cluster_id
+        self.cluster_id = cluster_id
 
 
 class _VerifyingConnector(aiohttp.TCPConnector):

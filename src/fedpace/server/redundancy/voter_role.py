@@ -40,6 +40,7 @@ def create_supervisor(
         record = VoterRecord(roster.epoch, list(roster.voters), event_time_seconds=time_seconds)
         await log.append_record(encode_record(record, FORMAT_VERSION))
 
+    log.share_records(peer_server, peer_client)
     return EtcdSupervisor(
         directory.etcd_directory,
         own_member=config.get_own_member(),
