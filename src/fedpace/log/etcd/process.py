@@ -26,6 +26,7 @@ from yarl import URL
 
 from fedpace.errors import InputError, UnavailableError
 from fedpace.ledger.records import Member
+from fedpace.log.etcd import split_votes
 from fedpace.log.etcd.directory import MemberDirectory
 from fedpace.log.etcd.gateway import get_client_url, get_peer_url
 from fedpace.transport.tls import TlsFiles
@@ -61,7 +62,8 @@ _FIXED_FLAGS = {
     "listen-metrics-urls": "https://127.0.0.1:0",
     "logger": "zap",
     "log-outputs": "stderr",
-    "log-level": "warn",
+    # Only these lines show a split vote. The member's log file omits the others.
+    "log-level": "info",
 }
 # Sets PR_SET_PDEATHSIG, which survives exec. `preexec_fn` could deadlock in a threaded parent.
 _LAUNCHER = """
@@ -279,6 +281,12 @@ class EtcdProcess:
         has_crashed = self.has_exited() and bool(self._fatal_line)
         return has_crashed and not _ENVIRONMENT_FAILURE.search(self._fatal_line)
 
+    def _delay_campaign(self) -> None:
+        """It blocks the output's thread, since a busy event loop would extend the pause."""
+        self._process.send_signal(signal.SIGSTOP)
+        time.sleep(split_votes.PAUSE_SECONDS)
+        self._process.send_signal(signal.SIGCONT)
+
     def _copy_output(
         self, output: IO[bytes], log_path: Path, loop: asyncio.AbstractEventLoop
     ) -> None:
@@ -288,6 +296,10 @@ class EtcdProcess:
                 line = data.decode(errors="replace").rstrip()
                 if not self._fatal_line and _FATAL_LINE.search(line):
                     self._fatal_line = line
+                if split_votes.has_lost_tie(line):
+                    self._delay_campaign()
+                elif line.startswith('{"level":"info"'):
+                    continue
                 handler.emit(logging.makeLogRecord({"msg": line}))
         with contextlib.suppress(OSError):
             handler.close()
