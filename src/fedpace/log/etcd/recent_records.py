@@ -35,7 +35,8 @@ class _Request(msgspec.Struct, array_like=True):
 
 
 _Batch = tuple[list[bytes], Position]  # Consecutive records, and the position of the last.
-_REQUEST_DECODER, _BATCH_DECODER = map(msgspec.msgpack.Decoder, (_Request, _Batch))
+_REQUEST_DECODER = msgspec.msgpack.Decoder(_Request)
+_BATCH_DECODER: "msgspec.msgpack.Decoder[_Batch]" = msgspec.msgpack.Decoder(_Batch)
 
 
 class RecentRecords:
