@@ -9,12 +9,14 @@ receipt, but replays no version. See journal/ledger-path.md.
 
 import argparse
 import contextlib
+import json
 import os
 import re
 import subprocess
+import sys
 import tempfile
 import time
-from collections import Counter
+from collections import Counter, defaultdict
 from pathlib import Path
 
 import psutil
@@ -23,6 +25,7 @@ from benchmarks import installation
 from benchmarks.load.processes import START_DELAY_SECONDS, LoadPlan, LoadRun
 from benchmarks.load.workloads import Cycles
 from benchmarks.resources import split_cpus
+from benchmarks.timing.spans import BUCKETS_PER_OCTAVE
 
 
 def list_process_tree(process_id):
@@ -59,7 +62,7 @@ def pin_nodes_separately(process_ids, cpus):
 def profile_process(py_spy, process_id, duration_seconds, line_count):
     """Return the functions that held the GIL in the most samples, with their callees."""
     with tempfile.NamedTemporaryFile("r") as file:
-        options = f"record -p {process_id} -d {duration_seconds} -r 300 -F -g --nonblocking -f raw"
+        options = f"record -p {process_id} -d {duration_seconds} -r 100 -F -g -f raw"
         subprocess.run([py_spy, *options.split(), "-o", file.name], capture_output=True)
         counts, total_count = Counter(), 0
         for line in file:
@@ -68,7 +71,36 @@ def profile_process(py_spy, process_id, duration_seconds, line_count):
             counts.update(dict.fromkeys(frames[1:] or ["loop"], int(count)))
             total_count += int(count)
     shares = (f"{name} {100 * n / total_count:.1f}" for name, n in counts.most_common(line_count))
-    return f"GIL held {total_count / 3 / duration_seconds:.0f}%: " + ", ".join(shares)
+    return f"GIL held {total_count / duration_seconds:.0f}%: " + ", ".join(shares)
+
+
+def record_spans(path):
+    """Make every node that starts from now on append its spans to `path`."""
+    start_process = subprocess.Popen
+
+    def start_with_spans(command, **options):
+        if command[:3] == [sys.executable, "-m", "fedpace"] and "serve" in command:
+            command = [sys.executable, "-m", "benchmarks.timing.spans", path, *command[3:]]
+        return start_process(command, **options)
+
+    subprocess.Popen = start_with_spans
+
+
+def summarize_spans(lines, start_time, stop_time):
+    """Return each span's rate, and its mean in milliseconds."""
+    durations = defaultdict(Counter)
+    for line in map(json.loads, lines):
+        if start_time <= line.get("second", line.get("start")) < stop_time:
+            if "name" in line:
+                durations[line["name"]][line["end"] - line["start"]] += 1
+            for name, buckets in line.get("buckets", {}).items():
+                for bucket, count in buckets.items():
+                    durations[name][2 ** (int(bucket) / BUCKETS_PER_OCTAVE)] += count
+    return ", ".join(
+        f"{name} {counts.total() / (stop_time - start_time):.0f}/s "
+        f"{1000 * sum(counts.elements()) / counts.total():.0f}"
+        for name, counts in sorted(durations.items())
+    )
 
 
 def parse_arguments():
@@ -77,7 +109,7 @@ def parse_arguments():
     defaults |= {"duration": 8, "parameters": 50_000, "devices": 120_000, "lines": 40}
     for name, default in defaults.items():
         parser.add_argument(f"--{name}", type=int, default=default)
-    for name in ("keep-alive", "no-tls", "check-ins", "kill", "timeline"):
+    for name in ("keep-alive", "no-tls", "check-ins", "kill", "timeline", "spans"):
         parser.add_argument(f"--{name}", action="store_true")
     parser.add_argument("--init", action="append", default=[])
     parser.add_argument("--directory", type=Path)
@@ -101,6 +133,9 @@ def main():
     options = installation.format_init_arguments(
         arguments.nodes, arguments.parameters, not arguments.no_tls, arguments.init
     )
+    spans_file = tempfile.NamedTemporaryFile("r")  # noqa: SIM115
+    if arguments.spans:
+        record_spans(spans_file.name)
     with installation.run_local_cluster(arguments.directory, server_cpus, options) as cluster:
         if arguments.kill:
             if arguments.server_cpus:
@@ -125,6 +160,8 @@ def main():
         acknowledged_count = result.counts.get("acknowledged_count", 0)
         installation.check_outcome_counts(cluster.connection, acknowledged_count)
     assert not (result.counts.get("lost_count") or result.counts.get("pending_count"))
+    if arguments.spans:
+        print(summarize_spans(spans_file, start_time, start_time + duration_seconds))
     print("cores:", *(f"{name}={value / elapsed_seconds:.2f}" for name, value in seconds.items()))
     for name in ["check_in"] if arguments.check_ins else ["check_in", "acknowledgement"]:
         histogram = result.get_histogram(name, 0, duration_seconds)

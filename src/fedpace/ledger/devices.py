@@ -31,6 +31,7 @@ DEVICE_DTYPE = np.dtype(
 )
 
 _KEY_FORMAT = struct.Struct("<qq")
+_create_tuple = tuple.__new__  # A named tuple's own constructor is a Python function.
 
 
 class Device(NamedTuple):
@@ -111,7 +112,8 @@ class DeviceTable:
         index, row = self.find_row(key)
         if row is None:
             return None
-        return Device(index, row[2], DeviceHistory(*row[3:6]), DataUsage(*row[6:8]), row[8:])
+        history, usage = _create_tuple(DeviceHistory, row[3:6]), _create_tuple(DataUsage, row[6:8])
+        return _create_tuple(Device, (index, row[2], history, usage, row[8:]))
 
     def find_indexes(self, keys: IntegerColumn) -> IntegerColumn:
         """Return the index of each of `compute_device_keys`, or -1."""

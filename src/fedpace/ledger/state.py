@@ -196,6 +196,10 @@ class LedgerState:
     devices: DeviceTable
     updates: UpdateTable
     labels: LabelTable = field(default_factory=LabelTable)
+    # The arguments and the result of the last `limit_pace`, which every check-in needs.
+    _last_pace: tuple[Settings, Pace, Pace] | None = field(
+        default=None, init=False, repr=False, compare=False
+    )
 
     model_name = _MetadataField[str]()
     schema = _MetadataField[ModelSchema]()
@@ -242,7 +246,11 @@ class LedgerState:
         return self.metadata.list_live_inference()
 
     def get_pace(self) -> Pace:
-        return self.metadata.settings.limit_pace(self.get_current_entry().pace)
+        metadata, last = self.metadata, self._last_pace
+        settings, pace = metadata.settings, metadata.versions[metadata.version].pace
+        if last is None or last[0] is not settings or last[1] is not pace:
+            last = self._last_pace = settings, pace, settings.limit_pace(pace)
+        return last[2]
 
     def get_publication_time(self) -> float:
         """Return the ledger time at which the next version is due, or infinity."""

@@ -2,6 +2,7 @@
 
 from collections.abc import Set
 
+from fedpace.ledger.devices import compute_device_key
 from fedpace.ledger.machine import get_rules
 from fedpace.ledger.records import JobRecord
 from fedpace.ledger.state import LedgerState
@@ -33,6 +34,11 @@ def build_job_record(
     state: LedgerState, device_id: str, cohort: str, features: Set[Feature], now_seconds: float
 ) -> JobRecord | None:
     """Return the record to log, if any, for a device that is told to train the current version."""
+    # Only a probe or a device of the census's sample has one, and in a large fleet few jobs do.
+    if state.get_current_entry().probe is None and not panel.is_key_sampled(
+        state.metadata.census, compute_device_key(device_id)[0]
+    ):
+        return None
     record = JobRecord(
         now_seconds, device_id, state.version, cohort, Feature.VALIDATION in features
     )

@@ -11,9 +11,8 @@ import pickle
 import socket
 import struct
 from collections.abc import Awaitable, Callable
-from enum import Enum, auto
 from functools import partial
-from typing import Any, cast
+from typing import Any, Literal, cast
 
 import msgspec
 
@@ -23,7 +22,8 @@ from fedpace.transport.calls import Call, RequestType, ResultType
 from fedpace.transport.http.messages import BodyInterruptedError
 
 _LENGTH_FORMAT = struct.Struct("<Q")
-_RESULT_NAME, _ERROR_NAME = "result", "error"
+_LENGTH_BYTES = _LENGTH_FORMAT.size
+_REPLY_NAMES = _RESULT_NAME, _ERROR_NAME = "result", "error"
 _NO_REPLY = 0
 # A channel that sends few frames sends this many without waiting for its interval.
 _BURST_FRAME_COUNT = 3
@@ -33,12 +33,7 @@ _FRAME_DECODER = msgspec.msgpack.Decoder(list[tuple[str, int, msgspec.Raw]])
 
 # Ends a call with its result or its exception. Call it exactly once.
 Reply = Callable[[ResultType | Exception], None]
-
-
-class _HandlerKind(Enum):
-    FUNCTION = auto()
-    COROUTINE = auto()
-    DEFERRED = auto()
+_HandlerKind = Literal["function", "coroutine", "deferred"]
 
 
 class Channel:
@@ -54,8 +49,7 @@ class Channel:
         | Callable[[RequestType], ResultType],
     ) -> None:
         """A handler that is not a coroutine function runs at once, without a task."""
-        is_coroutine = inspect.iscoroutinefunction(handler)
-        kind = _HandlerKind.COROUTINE if is_coroutine else _HandlerKind.FUNCTION
+        kind: _HandlerKind = "coroutine" if inspect.iscoroutinefunction(handler) else "function"
         self._handlers[call.name] = call, handler, kind
 
     def add_deferred_handler(
@@ -64,12 +58,12 @@ class Channel:
         handler: Callable[[RequestType, Reply[ResultType]], None],
     ) -> None:
         """The handler runs at once, and either raises or replies, now or later, without a task."""
-        self._handlers[call.name] = call, handler, _HandlerKind.DEFERRED
+        self._handlers[call.name] = call, handler, "deferred"
 
     async def call(self, call: Call[RequestType, ResultType], request: RequestType) -> ResultType:
         """Return the handler's result, or raise its exception."""
         _, handler, kind = self._handlers[call.name]
-        if kind is _HandlerKind.DEFERRED:
+        if kind == "deferred":
             future: asyncio.Future[ResultType] = asyncio.get_running_loop().create_future()
             try:
                 handler(request, partial(_resolve_future, future))
@@ -77,7 +71,7 @@ class Channel:
             finally:
                 del future  # Its exception would otherwise form a cycle with this frame.
         result = handler(request)
-        return cast(ResultType, await result if kind is _HandlerKind.COROUTINE else result)
+        return cast(ResultType, await result if kind == "coroutine" else result)
 
     def notify(self, call: Call[RequestType, None], request: RequestType) -> None:
         """Run a handler that is not a coroutine function, without waiting for it."""
@@ -93,7 +87,8 @@ class SocketChannel(Channel, asyncio.Protocol):
         self._frame_interval_seconds, self._next_frame_time = frame_interval_seconds, 0.0
         self._loop = asyncio.get_running_loop()
         self.closed: asyncio.Future[None] = self._loop.create_future()
-        self._input, self._output = bytearray(), list[tuple[str, int, object]]()
+        self._input, self._expected_length = bytearray(), 0  # An incomplete frame, and its length.
+        self._output: list[tuple[str, int, object]] = []
         self._call_numbers = itertools.count(_NO_REPLY + 1)
         self._waiters: dict[int, tuple[Call[Any, Any], asyncio.Future[Any]]] = {}
         self._transport: asyncio.Transport | None = None
@@ -134,37 +129,49 @@ class SocketChannel(Channel, asyncio.Protocol):
         self._waiters.clear()
 
     def data_received(self, data: bytes) -> None:
-        self._input += data
-        while len(self._input) >= _LENGTH_FORMAT.size:
-            end = _LENGTH_FORMAT.size + _LENGTH_FORMAT.unpack_from(self._input)[0]
-            if len(self._input) < end:
+        received: bytes | bytearray = data
+        if self._input:
+            self._input += data
+            if len(self._input) < self._expected_length:
                 return
-            frame, self._input = self._input, self._input[end:]
-            for message in _FRAME_DECODER.decode(memoryview(frame)[_LENGTH_FORMAT.size : end]):
-                self._handle_message(*message)
+            received, self._input = self._input, bytearray()
+        remainder = memoryview(received)  # Results may refer to it, so it is never changed.
+        while remainder:
+            end = _LENGTH_BYTES
+            if len(remainder) >= _LENGTH_BYTES:
+                end += _LENGTH_FORMAT.unpack_from(remainder)[0]
+            if len(remainder) < end:
+                self._input, self._expected_length = bytearray(remainder), end
+                return
+            for name, number, value in _FRAME_DECODER.decode(remainder[_LENGTH_BYTES:end]):
+                if name in _REPLY_NAMES:
+                    self._handle_reply(name, number, value)
+                else:
+                    self._handle_call(name, number, value)
+            remainder = remainder[end:]
 
-    def _handle_message(self, name: str, number: int, value: msgspec.Raw) -> None:
-        if name in (_RESULT_NAME, _ERROR_NAME):
-            call, future = self._waiters.pop(number)
-            if future.done():
-                return
-            if name == _RESULT_NAME:
-                future.set_result(call.result_decoder.decode(value))
-            else:
-                future.set_exception(pickle.loads(msgspec.msgpack.decode(value)))
+    def _handle_reply(self, name: str, number: int, value: msgspec.Raw) -> None:
+        call, future = self._waiters.pop(number)
+        if future.done():
             return
+        if name == _RESULT_NAME:
+            future.set_result(call.result_decoder.decode(value))
+        else:
+            future.set_exception(pickle.loads(msgspec.msgpack.decode(value)))
+
+    def _handle_call(self, name: str, number: int, value: msgspec.Raw) -> None:
         try:
             if name not in self._handlers:
                 raise UnavailableError("this node is catching up with the ledger")
             call, handler, kind = self._handlers[name]
-            if kind is _HandlerKind.DEFERRED:
+            if kind == "deferred":
                 handler(call.request_decoder.decode(value), partial(self._send_reply, name, number))
                 return
             result = handler(call.request_decoder.decode(value))
         except Exception as error:
             self._send_error(name, number, error)
             return
-        if kind is _HandlerKind.COROUTINE:
+        if kind == "coroutine":
             self._tasks.add(task := self._loop.create_task(self._finish_call(name, number, result)))
             task.add_done_callback(self._tasks.discard)
         elif number != _NO_REPLY:

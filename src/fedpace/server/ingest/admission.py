@@ -21,7 +21,7 @@ from fedpace.server.activity import Activity
 from fedpace.server.config import Limits
 from fedpace.server.http.rate_limit import RateLimiter
 from fedpace.server.ingest import calls
-from fedpace.server.ingest.calls import StoredSegment
+from fedpace.server.ingest.calls import StoredSegment, UploadIdentity
 from fedpace.server.ingest.spool import Spool
 from fedpace.server.ingest.upload_request import UploadRequest
 from fedpace.server.replica.delegation import DISTANT_SECONDS
@@ -60,18 +60,14 @@ class Admission:
         channel.add_handler(calls.RECORD_REFUSAL, self._record_refusal)
         self._spool.add_handlers(channel)
 
-    def _admit_upload(self, upload: UploadRequest) -> bool:
+    def _admit_upload(self, upload: UploadIdentity) -> bool:
         self._rate_limiter.count_request(upload.device_id)
         self._stale_data_guard.check_upload(
             upload.device_id, upload.base_version, upload.base_digest, upload.position
         )
         state = self._replica.state
         # Without a quorum, retries would fill the disks with segments that no record refers to.
-        if (
-            upload.start == upload.stop
-            or not self._replica.has_quorum
-            or _check_admission(state, upload)
-        ):
+        if not upload.has_body or not self._replica.has_quorum or _check_admission(state, upload):
             return False
         self._check_capacity()
         return True
@@ -183,8 +179,8 @@ class Admission:
             )
 
 
-def _check_admission(state: LedgerState, upload: UploadRequest) -> Reason | None:
-    entry = state.versions.get(upload.base_version)
+def _check_admission(state: LedgerState, upload: UploadRequest | UploadIdentity) -> Reason | None:
+    entry = state.metadata.versions.get(upload.base_version)
     if entry is not None and entry.training.digest != upload.base_digest:
         return Reason.UNKNOWN_BASE
     return state.check_base_version(state.find_base_version(upload.device_id), upload.base_version)

@@ -18,6 +18,23 @@ class StoredSegment(msgspec.Struct, frozen=True, array_like=True):
     write_seconds: float
 
 
+class UploadIdentity(msgspec.Struct, frozen=True, array_like=True, gc=False):
+    """The fields of an `UploadRequest` that its admission depends on."""
+
+    device_id: str
+    base_version: int
+    base_digest: bytes
+    position: str | None
+    has_body: bool
+
+    @classmethod
+    def from_request(cls, upload: UploadRequest) -> "UploadIdentity":
+        has_body = upload.start < upload.stop
+        return cls(
+            upload.device_id, upload.base_version, upload.base_digest, upload.position, has_body
+        )
+
+
 class PartialUpload(msgspec.Struct, frozen=True, array_like=True):
     """The first `length` bytes of a payload, in the spool's file named `key`."""
 
@@ -28,7 +45,7 @@ class PartialUpload(msgspec.Struct, frozen=True, array_like=True):
 
 
 # Counts the request. True: the update is new, and its body may be read. False: call RESOLVE_UPLOAD.
-ADMIT_UPLOAD = Call[UploadRequest, bool]("admit_upload", UploadRequest, bool)
+ADMIT_UPLOAD = Call[UploadIdentity, bool]("admit_upload", UploadIdentity, bool)
 # After a read barrier: the stored receipt or a refusal, or None if the body may be read.
 RESOLVE_UPLOAD = Call[UploadRequest, Receipt | None](
     "resolve_upload", UploadRequest, Receipt | None

@@ -91,9 +91,9 @@ class Ingest:
             return await self._commit_payload(upload, payload)
 
         ledger = self._ledger
-        if not await ledger.call(calls.ADMIT_UPLOAD, upload) and (
-            receipt := await ledger.call(calls.RESOLVE_UPLOAD, upload)
-        ):
+        if not await ledger.call(
+            calls.ADMIT_UPLOAD, calls.UploadIdentity.from_request(upload)
+        ) and (receipt := await ledger.call(calls.RESOLVE_UPLOAD, upload)):
             return receipt
         result = await self._receiver.receive_payload(upload, request.body, commit_if_authorized)
         if isinstance(result, Receipt) or (result is not None and upload.is_ranged):

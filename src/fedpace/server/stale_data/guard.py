@@ -106,7 +106,11 @@ class StaleDataGuard:
         """An upload passes no read barrier, so only an embedded node can judge it."""
         if self._replica.is_embedded:
             self._check_signed_position(device_id, position)
-            metadata, now_seconds = self._replica.state.metadata, self._replica.clock.get_time()
+            metadata = self._replica.state.metadata
+            entry = metadata.versions.get(base_version)
+            if entry is not None and entry.training.digest == base_digest:
+                return
+            now_seconds = self._replica.clock.get_time()
             self._evidence.add_version(metadata, device_id, base_version, now_seconds)
             self._evidence.add_digest(metadata, device_id, base_version, base_digest, now_seconds)
 
@@ -140,8 +144,9 @@ class StaleDataGuard:
             self._raise_if_stopped()
 
     def _check_signed_position(self, device_id: str, text: str | None) -> None:
-        metadata, now_seconds = self._replica.state.metadata, self._replica.clock.get_time()
-        is_lost = text and self._evidence.add_position(metadata, device_id, text, now_seconds)
+        is_lost = text and self._evidence.add_position(
+            self._replica.state.metadata, device_id, text, self._replica.clock.get_time()
+        )
         if self._evidence.stop_cause:
             self._action_requested.set()
             raise UnavailableError("this node runs from an old copy of its data, and is stopping")
