@@ -84,3 +84,10 @@ def test_transcendental_functions_match_the_standard_library(value):
 @pytest.mark.parametrize("count", [0, 1, 2, 7, 64])
 def test_sum_includes_every_element(count):
     assert arithmetic.sum_values(np.arange(1, count + 1)) == count * (count + 1) / 2
+
+
+@pytest.mark.parametrize("shape", [(65_537,), (131_072,), (524_289,), (701, 999)])
+def test_long_dot_product_has_the_bits_of_the_sum_of_its_products(shape):
+    left, right = np.random.default_rng(0).standard_normal((2, *shape), np.float32)
+    expected = arithmetic.sum_values(left.T.astype(np.float64) * right.T)
+    assert arithmetic.compute_dot(left.T, right.T) == expected

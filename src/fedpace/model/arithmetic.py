@@ -14,6 +14,7 @@ from numpy.typing import ArrayLike, NDArray
 Float64Array = NDArray[np.float64]
 
 _EXACT_INTEGER_BITS = 53
+_MAX_CACHED_COUNT = 1 << 16
 _LOG_OF_TWO = 0.6931471805599453
 _SQRT_OF_HALF = 0.7071067811865476
 
@@ -33,7 +34,29 @@ def sum_values(values: ArrayLike) -> float:
 
 def compute_dot(left: ArrayLike, right: ArrayLike) -> float:
     """Return the sum of the elementwise product."""
-    return _sum_in_place(np.multiply(left, right, dtype=np.float64))
+    left, right = np.asarray(left), np.asarray(right)
+    if left.size <= _MAX_CACHED_COUNT or left.shape != right.shape:
+        return _sum_in_place(np.multiply(left, right, dtype=np.float64))
+    counts = [left.size]
+    while counts[-1] > _MAX_CACHED_COUNT:
+        counts.append(counts[-1] - counts[-1] // 2)
+    return _sum_in_place(_fold_products(left.ravel(), right.ravel(), counts[:-1], 0, counts[-1]))
+
+
+def _fold_products(
+    left: NDArray[Any], right: NDArray[Any], counts: list[int], start: int, stop: int
+) -> Float64Array:
+    """Return the elements `start:stop` that `_fold_rows` has after halving each of `counts`.
+
+    The additions are the same, but depth first, so no temporary array leaves the cache.
+    """
+    if not counts:
+        return np.asarray(np.multiply(left[start:stop], right[start:stop], dtype=np.float64))
+    *earlier_counts, count = counts
+    partial, offset = _fold_products(left, right, earlier_counts, start, stop), count - count // 2
+    second = _fold_products(left, right, earlier_counts, start + offset, min(stop + offset, count))
+    partial[: len(second)] += second
+    return partial
 
 
 def _fold_rows(partial: Float64Array) -> Float64Array:

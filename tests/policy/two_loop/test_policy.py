@@ -5,6 +5,7 @@ import hashlib
 import numpy as np
 import pytest
 
+from fedpace.policy.two_loop import threads
 from fedpace.policy.two_loop.plan import HeaderState
 from fedpace.policy.two_loop.storage import decode_state
 from tests.policy.driver import PolicyDriver
@@ -104,6 +105,20 @@ def test_result_has_same_bits_on_every_machine():
     result = run_random_versions([(40, 30), (40,), (7,), (3, 2, 5)], 40)
     data = result.parameters.tobytes() + result.inference_parameters.tobytes()
     assert hashlib.sha256(data).hexdigest()[:16] == "fda70e94c391985e"
+
+
+def test_threads_do_not_change_the_bits(monkeypatch):
+    shapes = [(300, 70), (300,), (40, 30), (40,), (7,)]
+    expected = run_random_versions(shapes, 16)
+    monkeypatch.setattr(threads, "MIN_MODEL_SIZE", 0)
+    result = run_random_versions(shapes, 16)
+    assert result.parameters.tobytes() == expected.parameters.tobytes()
+    assert result.state["model"].tobytes() == expected.state["model"].tobytes()
+
+
+def test_threads_inherit_the_floating_point_error_state():
+    with np.errstate(all="raise"), pytest.raises(FloatingPointError):
+        threads.map_parts(np.reciprocal, np.zeros((2, 1)), threads.MIN_MODEL_SIZE)
 
 
 @pytest.mark.parametrize("shapes", [[()], [(1, 1), (1,)], [(300, 2), (5,)]])

@@ -16,6 +16,7 @@ from fedpace.model.schema import Vector
 from fedpace.policy.two_loop.plan import FULL, RECENT, HeaderState, Plan
 from fedpace.policy.two_loop.stability import Secant, advance_secant
 from fedpace.policy.two_loop.storage import HalfVector
+from fedpace.policy.two_loop.threads import map_parts
 
 
 class Loops(NamedTuple):
@@ -67,7 +68,8 @@ def advance_loops(
     def advance_mean(mean: Vector, share: float, total: Vector) -> Vector:
         return np.float32(1 - share) * mean + total
 
-    update, base, correction, slow_base = (item.to_vector() for item in stored.vectors)
+    vectors = map_parts(HalfVector.to_vector, stored.vectors, sums.shape[1])
+    update, base, correction, slow_base = vectors
     recent_shares = plan.base_weights[RECENT]
     recent_share, full_share = sum_values(recent_shares), sum_values(plan.full_shares)
     recent_update = advance_mean(update, recent_share, sums[RECENT])
@@ -93,4 +95,4 @@ def store_loops(loops: Loops, change: Vector) -> StoredLoops:
     """Return the stored form, after the current model has moved by `change`."""
     update, recent_base, correction, slow_base = loops[:4]
     vectors = update, recent_base - change, correction, slow_base - change
-    return StoredLoops(tuple(map(HalfVector.from_vector, vectors)), *loops[4:])
+    return StoredLoops(tuple(map_parts(HalfVector.from_vector, vectors, len(change))), *loops[4:])

@@ -15,7 +15,8 @@ from fedpace.model.schema import Vector
 from fedpace.policy.two_loop import covariance, curvature, decay, kurtosis, stability, step
 from fedpace.policy.two_loop.loops import Loops
 from fedpace.policy.two_loop.plan import HeaderState
-from fedpace.policy.two_loop.preconditioner import BlockView, Preconditioner
+from fedpace.policy.two_loop.preconditioner import BlockView, Preconditioner, rotate_blocks
+from fedpace.policy.two_loop.threads import map_parts
 
 _RADIUS = 9.0
 # Signs do not shrink near the optimum, so the radius falls with the root of a lower update count.
@@ -61,14 +62,14 @@ def compute_movement(
     spectra = [view.spectrum for view in views]
     max_curvature = max(float(item.curvatures.max()) for item in spectra)
     gain, slow_gain = (curvature.compute_gain(fit, max_curvature) for fit in preconditioner.fits)
-    corrections = [view.rotate_vector(loops.correction) for view in views]
+    corrections = rotate_blocks(views, loops.correction)
     full, distance = header.full, loops.recent_base - loops.slow_base
     slow_gain *= _TRANSPORT_RATIO * full.slow_mass / full.mass
     slow_gain *= max(0.0, 1 - header.recent.lag_seconds / full.lag_seconds)
     # The correction exceeds its noise if slow devices have other data than fast ones.
     noise_ratio = step.compute_noise_ratio(corrections, spectra, loops.correction_variance)
     slow_gain *= max(0.0, 1 - noise_ratio / 2)
-    updates = [view.rotate_vector(loops.recent_update) for view in views]
+    updates = rotate_blocks(views, loops.recent_update)
     noise_share = min(
         1.0, step.compute_noise_ratio(updates, spectra, loops.compute_recent_variance())
     )
@@ -78,13 +79,13 @@ def compute_movement(
     radius /= math.sqrt(max(1.0, sign_share * _MIN_SIGN_COUNT * loops.recent_square_mass))
     multiplier = step_share * _PLAIN_SHARE * header.recent.mass
     min_variance = _MIN_UPDATE_SHARE * _MIN_UPDATE_SHARE * max(x.mean_variance for x in spectra)
-    for view, spectrum, correction, update in zip(
-        views, spectra, corrections, updates, strict=True
-    ):
-        offset = view.rotate_vector(distance)
+
+    def move_block(index: int) -> None:
+        view, spectrum, offset = views[index], spectra[index], views[index].rotate_vector(distance)
+        update = updates[index]
+        update += step.transport_correction(corrections[index], offset, spectrum, slow_gain)
         deviations = step.remove_offsets(average[view.indexes])
         scale = step.compute_scale(deviations)
-        update += step.transport_correction(correction, offset, spectrum, slow_gain)
         is_matrix = min(deviations.shape) > 1
         block_radius = radius * (scale - sign_share * max(0.0, scale - view.initial_scale))
         block_radius *= 1.0 if is_matrix else step_share * step_share
@@ -100,4 +101,6 @@ def compute_movement(
         total += step.compute_plain_step(update, spectrum, gain, max(1.0, multiplier))
         total = covariance.restore_values(view.factors, total)
         movement[view.indexes] = total - decay_share * deviations
+
+    map_parts(move_block, range(len(views)), len(movement))
     return stability.limit_movement(movement, loops.recent_update, loops.secant)

@@ -14,6 +14,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedpace.model.schema import Vector
+from fedpace.policy.blocks import Block
 from fedpace.policy.interface import StepContext, UpdateBatch
 from fedpace.policy.two_loop.layout import tie_tensors
 from fedpace.policy.two_loop.loops import StoredLoops, advance_loops, start_loops, store_loops
@@ -22,6 +23,7 @@ from fedpace.policy.two_loop.plan import FULL, RECENT, SAMPLES, Plan
 from fedpace.policy.two_loop.preconditioner import Preconditioner, advance_preconditioner
 from fedpace.policy.two_loop.stability import limit_values
 from fedpace.policy.two_loop.storage import HalfVector
+from fedpace.policy.two_loop.threads import map_parts
 from fedpace.policy.two_loop.trajectory import Trajectory, extend_trajectory, sum_base_offsets
 
 _MOMENTUM, _MOMENTUM_AGE_SHARE = 0.7, 0.04
@@ -74,8 +76,11 @@ def advance_model(
         preconditioner, views, header, loops, state.average, lead, learning_rate
     )
     sizes = loops.compute_update_sizes(header, sums[SAMPLES])
-    for block in (view.indexes for view in views):
+
+    def limit_block(block: Block) -> None:
         target[block] = limit_values(target[block], loops.recent_update[block], sizes[block])
+
+    map_parts(limit_block, (view.indexes for view in views), len(target))
     target *= np.float32(movement_multiplier)
     target += loops.recent_base
     target *= is_updated

@@ -12,6 +12,7 @@ from fedpace.policy.blocks import Block
 from fedpace.policy.interface import StepContext
 from fedpace.policy.two_loop import covariance, curvature, kurtosis, layout, step
 from fedpace.policy.two_loop.plan import FULL, RECENT_CONTRAST, SAMPLES, SINGLE, SLOW_CONTRAST, Plan
+from fedpace.policy.two_loop.threads import map_parts
 
 # The covariance averages over the first number of versions plus a share of all, up to the last.
 _MIN_WINDOW, _WINDOW_SHARE, _MAX_WINDOW = 8, 0.05, 200
@@ -40,6 +41,10 @@ class BlockView(NamedTuple):
         return covariance.rotate_values(self.factors, vector[self.indexes])
 
 
+def rotate_blocks(views: Sequence[BlockView], vector: Vector) -> list[Float64Array]:
+    return map_parts(lambda view: view.rotate_vector(vector), views, len(vector))
+
+
 def advance_preconditioner(
     state: Preconditioner, context: StepContext, plan: Plan, sums: Vector, offsets: Vector
 ) -> tuple[Preconditioner, list[BlockView]]:
@@ -57,14 +62,17 @@ def advance_preconditioner(
     # The blocks of a large model take turns, after the first version.
     stride = max(1, math.ceil(len(blocks) / _MAX_MEASURED_COUNT)) if count else 1
     period = stride * math.ceil(max(period, len(blocks) / _MAX_REFINED_COUNT) / stride)
-    views = []
-    for index, (block, factors) in enumerate(zip(blocks, state.factors, strict=True)):
+
+    def advance_block(index: int) -> BlockView:
+        block, factors = blocks[index], state.factors[index]
         if (count + index) % stride == 0:
             samples, is_due = sums[SAMPLES:].take(block, 1), (count + index) % period == 0
             factors = covariance.advance_factors(factors, samples, share, is_due)
         spectrum = step.compute_spectrum(covariance.compute_variances(factors), count)
         is_small, initial_scale = state.is_small[index], state.initial_scales[index]
-        views.append(BlockView(block, factors, spectrum, is_small, initial_scale))
+        return BlockView(block, factors, spectrum, is_small, initial_scale)
+
+    views = map_parts(advance_block, range(len(blocks)), len(context.parameters))
     state = state._replace(
         factors=tuple(view.factors for view in views),
         version_count=count + 1,
@@ -102,9 +110,9 @@ def _advance_fit(
     base_change: Vector,
 ) -> curvature.GainFit:
     energy = agreement = mean_curvature = 0.0
-    for view in views:
+    for view, rotated in zip(views, rotate_blocks(views, base_change), strict=True):
         curvatures = view.spectrum.curvatures
-        energy += compute_dot(curvatures, np.square(view.rotate_vector(base_change)))
+        energy += compute_dot(curvatures, np.square(rotated))
         agreement -= compute_dot(update_change[view.indexes], base_change[view.indexes])
         mean_curvature = max(mean_curvature, sum_values(curvatures) / curvatures.size)
     header = plan.state

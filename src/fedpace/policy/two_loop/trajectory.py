@@ -8,6 +8,7 @@ from fedpace.model.arithmetic import Float64Array, sum_rows
 from fedpace.model.schema import Shape, Vector
 from fedpace.policy.two_loop.clock import find_redundant_knot
 from fedpace.policy.two_loop.storage import ByteVector, get_rows_shape, join_rows, split_rows
+from fedpace.policy.two_loop.threads import map_parts
 
 _MAX_SEGMENT_COUNT = 12
 _CHUNK_ROW_COUNT = 256  # The totals of a chunk stay in the cache.
@@ -48,8 +49,11 @@ def sum_base_offsets(
     # This is the part of each segment that is later than each update's base model.
     shares = np.clip((times[1:] - base_times[:, None]) / np.diff(times), 0, 1)
     coefficients = sum_rows(shares[:, :, None] * weights.T[:, None]).astype(np.float32)
-    for start in range(0, totals.shape[1], _CHUNK_ROW_COUNT):
+
+    def sum_chunk(start: int) -> None:
         part = slice(start, start + _CHUNK_ROW_COUNT)
         for segment, column in zip(trajectory.segments, coefficients, strict=True):
             totals[:, part] -= column[:, None, None] * segment.to_rows(part)
-    return np.array([join_rows(total, shapes) for total in totals])
+
+    map_parts(sum_chunk, range(0, totals.shape[1], _CHUNK_ROW_COUNT), totals[0].size)
+    return np.array(map_parts(lambda total: join_rows(total, shapes), totals, totals[0].size))
