@@ -33,3 +33,12 @@ def test_speedup_is_the_ratio_of_the_times_also_after_a_miss(ratio):
     samples, horizon = np.arange(161), Horizon("", 0, 6 * 3600, 7200)
     actual = comparison.compute_speedup(1 / (1 + ratio * samples), 1 / (1 + samples), horizon)
     assert actual == pytest.approx(ratio)
+
+
+@pytest.mark.parametrize(("ratio", "expected"), [(4, 0.75), (0.5, 4)])
+def test_target_job_ratio_counts_the_jobs_until_each_side_reaches_the_target(ratio, expected):
+    """The run starts three times the baseline's 360 jobs per sample."""
+    samples = np.arange(161)
+    run = {"losses": 1 / (1 + ratio * samples), "started_counts": 1080 * samples}
+    baseline = {"losses": 1 / (1 + samples), "job_count": 360 * 160}
+    assert comparison.compute_target_job_ratio(run, baseline) == pytest.approx(expected)

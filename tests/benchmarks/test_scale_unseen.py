@@ -82,8 +82,9 @@ def test_case_with_fixed_reporting_runs_only_with_that_reporting(monkeypatch):
     cases, calls = list_cases("scale_unseen"), []
 
     def create_run(ratio):
+        counts = {"started_counts": range(0, 57_601, 360)}
         losses = (1 / (1 + ratio * np.arange(161))).tolist()
-        return {"losses": losses, "worst_class_loss": 1, "job_count": 1}
+        return {"losses": losses, "worst_class_loss": 1, "job_count": 57_600} | counts
 
     def run_policy(case, seed, reporting, features):
         calls.append((case, reporting))

@@ -17,7 +17,7 @@ import numpy as np
 from msgspec.structs import replace
 
 from benchmarks.policy.features import Features, Reporting, configure_baseline
-from benchmarks.policy.scale.cases import SAMPLE_SECONDS, Case
+from benchmarks.policy.scale.cases import JOB_RATE_PER_SECOND, SAMPLE_SECONDS, Case
 from benchmarks.policy.scale.task import ScaleTask
 from benchmarks.policy.scale.tuning import Options, complete_options, read_trials
 from fedpace.policy.interface import PolicySpec
@@ -29,14 +29,14 @@ from fedpace.simulation.comparison.metrics import (
 )
 from fedpace.simulation.scenario import Scenario
 from fedpace.simulation.virtual.engine import run_simulation
+from fedpace.simulation.virtual.results import SimulationResult
 
 Run = dict[str, Any]
 _BASELINE_PATH = Path(__file__).with_name("baselines.json")
 _EARLY, _FINAL = (Horizon("", 0, hours * 3600, HOLD_SECONDS) for hours in (3, 6))
 
 
-def _simulate_run(scenario: Scenario, task: ScaleTask) -> Run:
-    result = run_simulation(scenario, task=task, evaluate_training=False)
+def _summarize_run(result: SimulationResult) -> Run:
     losses, last = np.nan_to_num(result.get_losses(), nan=1e30), result.samples[-1]
     return {
         "job_count": last.sum_cohorts().upload_count + last.sum_cohorts().lost_count,
@@ -57,14 +57,19 @@ def run_baseline(case: Case, seed: int, options: Options) -> Run:
         maximum_interval_seconds=86400.0,
     )
     scenario = configure_baseline(replace(scenario, coordinator=settings))
-    return {"options": options} | _simulate_run(scenario, ScaleTask(seed, case.problem))
+    result = run_simulation(scenario, task=ScaleTask(seed, case.problem), evaluate_training=False)
+    return {"options": options} | _summarize_run(result)
 
 
 def run_policy(case: Case, seed: int, reporting: Reporting, features: Features) -> Run:
     validation_share = int(reporting is Reporting.VALIDATION)
     scenario = case.create_scenario(seed, f"validation_share={validation_share}")
     task = ScaleTask(seed, case.problem, reports_loss=reporting is not Reporting.NOTHING)
-    return _simulate_run(features.configure_policy(scenario, reporting), task)
+    scenario = features.configure_policy(scenario, reporting)
+    result = run_simulation(scenario, task=task, evaluate_training=False)
+    counts = (sample.traffic.request_counts for sample in result.samples)
+    started_counts = [item.get("training", 0) + item.get("probe", 0) for item in counts]
+    return _summarize_run(result) | {"started_counts": started_counts}
 
 
 def compute_speedup(losses: Sequence[float], baseline: Sequence[float], horizon: Horizon) -> float:
@@ -81,6 +86,22 @@ def compute_speedup(losses: Sequence[float], baseline: Sequence[float], horizon:
     return min(seconds, _FINAL.time_seconds - SAMPLE_SECONDS) / _FINAL.time_seconds
 
 
+def compute_target_job_ratio(run: Run, baseline: Run) -> float:
+    """Return the jobs that `run` starts until the final target, over those that `baseline` ends.
+
+    A run that misses the target counts with all its jobs.
+    """
+    times = SAMPLE_SECONDS * np.arange(len(run["losses"]), dtype=np.float64)
+    curve, reference = ((times, np.array(item["losses"])) for item in (run, baseline))
+    target = compute_held_loss(*reference, _FINAL)
+    seconds, baseline_seconds = (
+        min(compute_time_to_target(*item, target, _FINAL), times[-1]) for item in (curve, reference)
+    )
+    later_count = JOB_RATE_PER_SECOND * (times[-1] - baseline_seconds)
+    started_count = run["started_counts"][round(seconds / SAMPLE_SECONDS)]
+    return float(started_count / (baseline["job_count"] - later_count))
+
+
 def compare_runs(run: Run, baseline: Run) -> dict[str, float]:
     losses = run["losses"]
     return {
@@ -90,6 +111,7 @@ def compare_runs(run: Run, baseline: Run) -> dict[str, float]:
         "worst_class_ratio": run["worst_class_loss"] / baseline["worst_class_loss"],
         "peak_ratio": float(np.max(losses / np.minimum.accumulate(losses))),
         "job_ratio": run["job_count"] / baseline["job_count"],
+        "target_job_ratio": compute_target_job_ratio(run, baseline),
     }
 
 
