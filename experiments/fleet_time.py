@@ -1,12 +1,13 @@
 """Measures where fleet time goes in the simulator; see journal/where-fleet-time-goes.md.
 
-Usage: python -m experiments.fleet_time CASE SEED REPORTING [--phases]
+Usage: python -m experiments.fleet_time CASE SEED REPORTING [--phases] [SCENARIO_KEY=VALUE ...]
 
 It prints the time at which the served model and the candidates reach the baseline's six-hour loss.
 The run ends 18 minutes after that, so it does not show a loss that rises again later.
 """
 
 import json
+import math
 import sys
 from pathlib import Path
 
@@ -108,14 +109,16 @@ def main(name: str, seed: str, reporting_name: str, *flags: str) -> None:
         gate_lags.append(sample.time_seconds - recorder.times[sample.inference_version])
         return max(served[-6:]) < target
 
-    scenario = Features().configure_policy(scenario, reporting)
-    run_simulation(scenario, task=task, evaluate_training=False, observer=observe_sample)
+    features = Features(assignments=[flag for flag in flags if "=" in flag])
+    scenario = features.configure_policy(scenario, reporting)
+    result = run_simulation(scenario, task=task, evaluate_training=False, observer=observe_sample)
     minutes = [
         find_crossing_index(np.array(losses), target) * SAMPLE_SECONDS / 60
         for losses in (baseline, served, candidates)
     ]
     text = "minutes: baseline {:.0f}, served {:.0f}, candidates {:.0f};".format(*minutes)
-    print(case.name, reporting, text, f"median gate lag {np.median(gate_lags):.0f} s")
+    counts = result.samples[math.ceil(60 * minutes[1] / SAMPLE_SECONDS)].traffic.request_counts
+    print(case.name, reporting, text, "jobs", counts["training"], "probes", counts.get("probe", 0))
     if "--phases" in flags:
         print_phases(recorder, 60 * minutes[1], gate_lags)
 
