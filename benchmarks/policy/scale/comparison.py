@@ -27,7 +27,6 @@ from fedpace.simulation.comparison.metrics import (
     compute_held_loss,
     compute_time_to_target,
 )
-from fedpace.simulation.scenario import Scenario
 from fedpace.simulation.virtual.engine import run_simulation
 from fedpace.simulation.virtual.results import SimulationResult
 
