@@ -37,7 +37,7 @@ def compute_peak_ratio(driver, fleet):
 
 
 _UNDECLARED = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only the census knows undeclared regions"
+    strict=True, raises=AssertionError, reason="the rate of check-ins stays the same"
 )
 
 

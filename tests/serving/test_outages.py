@@ -5,7 +5,7 @@ import pytest
 
 from fedpace.ledger.settings import Settings, ValidationSettings
 from fedpace.simulation.scenario import Drift, Interruption
-from tests.policy.properties.fleets import HOUR, simulate_fleet
+from tests.policy.properties.fleets import HOUR, create_cohort, simulate_fleet
 from tests.policy.properties.test_serving import DriftingTask, TwoOptimaTask, create_two_cohorts
 
 
@@ -44,6 +44,25 @@ def test_model_improves_between_the_outages_of_a_region():
     assert not is_held[(abs(hours - 4.2) < 0.7) | (hours > 6.9)].any()
     assert losses[hours == 5] < 0.5 * losses[hours == 3]
     assert max(compute_peak_ratio(losses[part]) for part in (hours <= 2, hours > 2)) <= 1.05
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no update shows its curvature")
+def test_gain_for_the_whole_fleet_is_served_during_the_outage_of_a_region():
+    result, _ = simulate_region(5, [(1, 10)], drifts=(Drift(2 * HOUR, 10),))
+    losses, hours = result.get_losses(), result.get_times() / HOUR
+    assert losses[-1] < 0.9 * losses[hours > 2][0]
+
+
+def test_updates_that_an_outage_has_held_do_not_make_probes_wait_for_slow_devices():
+    """A quarter of the fleet has no other update, so the census takes the outage for its delay."""
+    outage = Interruption(0.15 * HOUR, HOUR, share=0.6)
+    fields = {"device_count": 1500, "outages": (outage,), "drifts": (Drift(1.2 * HOUR, 10),)}
+    cohorts = (create_cohort(training_seconds=10),)
+    result = simulate_fleet(
+        DriftingTask(0, "nothing", distance=0.3), 0, 1.8, cohorts=cohorts, **fields
+    )
+    losses, hours = result.get_losses(), result.get_times() / HOUR
+    assert losses[-1] < 0.5 * losses[hours > 1.2][0]
 
 
 def test_model_improves_for_the_remaining_devices_once_a_region_counts_as_retired():

@@ -231,3 +231,50 @@ def test_scattered_lost_requests_do_not_hold_a_trial_of_prompt_devices():
         driver.run_fleet(0.5, check_in_seconds=0.5)
     driver.run_fleet(300, check_in_seconds=0.5, version_seconds=10)
     assert driver.gate.decisions[0].reason == "accepted"
+
+
+def test_fast_fleet_replaces_lost_requests_within_seconds():
+    driver = GateDriver(create_validators(3000, latency_seconds=0), lambda _, version: 0.5**version)
+    driver.announce_validators()
+    driver.publish_version()
+    for index in range(4):
+        driver.apply_record(records.ValidationRequestRecord(driver.now_seconds, f"lost-{index}"))
+        driver.run_fleet(0.02, check_in_seconds=0.02)
+    driver.run_fleet(8, check_in_seconds=0.02)
+    assert driver.served_versions == [0, 1]
+
+
+def test_awaited_cohort_of_slow_devices_does_not_spend_the_budget():
+    rural = create_validators(2000, "rural", cohort="rural", latency_seconds=300)
+    driver = GateDriver(FLEET, lambda _, version: 0.5**version, mode="required")
+    driver.announce_validators()
+    driver.publish_version()
+    driver.run_fleet(20, check_in_seconds=1)
+    driver.check_in(rural[0])
+    driver.run_fleet(200, check_in_seconds=1)
+    assert driver.gate.trial.awaited_cohorts == ["cohort:rural"]
+    driver.validators, earlier_count = rural, driver.request_count
+    driver.run_fleet(400, check_in_seconds=0.2)
+    assert driver.served_versions == [0, 1]
+    assert driver.request_count - earlier_count < 150
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the mean loss is the objective")
+def test_large_gain_of_a_minority_does_not_make_most_devices_worse():
+    minority = set(FLEET[::3])
+
+    def get_loss(validator, version):
+        return (10 * 0.2**version) if validator in minority else 1.1**version
+
+    assert GateDriver(FLEET, get_loss).run_trial().reason != "accepted"
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="they look like slow devices")
+def test_lost_requests_to_a_tenth_of_a_small_fleet_do_not_delay_the_trial():
+    driver = create_driver(0.5, mode="required")
+    driver.announce_validators()
+    driver.publish_version()
+    for index in range(30):  # These devices do not check in again.
+        driver.apply_record(records.ValidationRequestRecord(driver.now_seconds, f"lost-{index}"))
+    driver.run_fleet(600, check_in_seconds=0.5)
+    assert driver.served_versions == [0, 1]

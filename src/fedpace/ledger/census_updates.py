@@ -3,13 +3,13 @@
 import numpy as np
 
 from fedpace.ledger.devices import compute_device_key
-from fedpace.ledger.records import PublicationRecord
+from fedpace.ledger.records import PresenceRecord, PublicationRecord
 from fedpace.ledger.rows import Rows
-from fedpace.ledger.state import LedgerState
+from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.ledger.updates import UpdateNumbers
 from fedpace.rollout.exclusion import find_excluded_updates
-from fedpace.serving.census import panel
-from fedpace.serving.census.machine import MAX_SKETCH_COUNT, record_version
+from fedpace.serving.census import check_in_rate, panel
+from fedpace.serving.census.machine import MAX_SKETCH_COUNT, record_presence, record_version
 from fedpace.serving.census.sketch import SKETCH_SIZE
 from fedpace.serving.census.state import MAX_PANEL_COUNT
 
@@ -48,6 +48,25 @@ def record_updates(state: LedgerState, record: PublicationRecord, rows: Rows) ->
         _get_keys(state, state.updates.copy_rows(numbers)),
         sketches["sketch"],
         state.settings.validation.absence_timeout_seconds,
+    )
+
+
+def apply_presence(metadata: Metadata, record: PresenceRecord) -> None:
+    census, timeout_seconds = metadata.census, metadata.settings.validation.report_timeout_seconds
+    if record.keys:
+        record_presence(census, record.keys, record.time_seconds)
+    if record.check_in_count:
+        check_in_rate.record_check_ins(
+            census.check_in_rate, record.check_in_count, record.time_seconds, timeout_seconds
+        )
+
+
+def needs_check_in_count(metadata: Metadata) -> bool:
+    """Return whether the gate of format 4 applies, and an outage may hold the served model."""
+    return (
+        metadata.gate is metadata.serving
+        and metadata.serving.is_gated
+        and metadata.settings.validation.absence_timeout_seconds > 0
     )
 
 

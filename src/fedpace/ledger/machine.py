@@ -10,6 +10,7 @@ import numpy as np
 from fedpace.errors import InvariantError
 from fedpace.ledger import absences, records
 from fedpace.ledger.arrivals import add_updates
+from fedpace.ledger.census_updates import apply_presence
 from fedpace.ledger.records import Record, Seal, VersionEntry
 from fedpace.ledger.rows import Rows
 from fedpace.ledger.rules import Rules
@@ -24,7 +25,6 @@ from fedpace.rollout import channels, exclusion, stage_trials
 from fedpace.rollout.failures import apply_failure_record
 from fedpace.rollout.labels import apply_label_record
 from fedpace.rollout.state import Offer
-from fedpace.serving.census.machine import record_presence
 
 _MAX_ARCHIVE_GAP_COUNT = 1024
 _CURRENT_RULES = Rules()
@@ -80,7 +80,7 @@ def _apply_other_record(state: LedgerState, record: Record) -> bool:
         ):
             return _apply_control_record(state, record)
         case records.PresenceRecord():
-            record_presence(state.metadata.census, record.keys, record.time_seconds)
+            apply_presence(state.metadata, record)
         case records.LabelRecord():
             return apply_label_record(state, record)
         case records.FailureRecord():

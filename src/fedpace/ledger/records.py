@@ -594,10 +594,11 @@ class RefusalRecord(WriterRecord, frozen=True, tag="refusal"):
 
 
 class PresenceRecord(_Record, frozen=True, tag="presence"):
-    """Devices of the census's panel checked in, and were told to wait. From format 4 on."""
+    """A node's check-ins since its last such record. From format 4 on."""
 
     time_seconds: float
-    keys: list[int]
+    keys: list[int]  # Of the devices of the census's panel that were told to wait.
+    check_in_count: int = 0  # Of all devices.
 
 
 class SealRecord(WriterRecord, frozen=True, tag="seal"):

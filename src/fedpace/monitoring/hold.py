@@ -18,6 +18,7 @@ _NO_RESULT_RATIO, _SILENCE_RATIO = 2, 4
 _CAUSES = {
     HoldCause.NO_CANDIDATE: "training has produced no other weights",
     HoldCause.ABSENT_DEVICES: "devices with distinct data are absent",
+    HoldCause.CHECK_IN_DROP: "the rate of check-ins has just dropped",
     HoldCause.DISCOVERING_DEVICES: "new devices are still appearing",
     HoldCause.AWAITING_BUDGET: "the next trial is not due yet",
     HoldCause.AWAITING_REPORTS: "the trial needs more reports",

@@ -30,6 +30,7 @@ class Activity:
         self.recent_refusals: deque[RecentRefusal] = deque(maxlen=_RECENT_REFUSAL_COUNT)
         self.admission = JobAdmission()
         self.presence_keys: set[int] = set()  # For the next PresenceRecord.
+        self.unlogged_check_in_count = 0  # For the same record.
         self.failures = FailureTally()
         self.commit_seconds = Histogram(
             "fedpace_segment_commit_seconds",

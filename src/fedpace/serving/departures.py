@@ -10,12 +10,13 @@ from typing import NamedTuple
 import numpy as np
 
 from fedpace.ledger.records import DecisionReason, Evidence
-from fedpace.ledger.state import LedgerState
+from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.protocol.labels import LabelSet
 from fedpace.rollout.label_table import SHARD_COUNT
 from fedpace.rollout.membership import can_validate_for_gate
 from fedpace.serving.census import panel
 from fedpace.serving.census.absence import has_cohort_departed
+from fedpace.serving.census.check_in_rate import is_drop_current
 from fedpace.serving.groups import GROUP_REPORT_COUNT
 from fedpace.serving.review import Review, get_departure_seconds
 from fedpace.serving.state import Comparison, HoldCause
@@ -37,9 +38,20 @@ def list_label_groups(state: LedgerState, device_id: str) -> list[str]:
     return _format_groups(state.find_labels(device_id))
 
 
+def has_check_in_drop(metadata: Metadata) -> bool:
+    """Return whether devices have gone offline too recently for the census to judge them."""
+    settings = metadata.settings.validation
+    return settings.absence_timeout_seconds > 0 and is_drop_current(
+        metadata.census.check_in_rate, metadata.time_seconds, settings.report_timeout_seconds
+    )
+
+
 def defer_acceptance(state: LedgerState, trial: Comparison, review: Review) -> None:
     """Withhold an accepted candidate while a group is missing. Only a validation can await it."""
     if review.reason != DecisionReason.ACCEPTED:
+        return
+    if has_check_in_drop(state.metadata):
+        review.reason = DecisionReason.CANCELLED
         return
     contacts, trial_counts = [], Counter[str]()
     is_validation = trial.evidence == Evidence.VALIDATION
@@ -58,6 +70,8 @@ def defer_acceptance(state: LedgerState, trial: Comparison, review: Review) -> N
 
 def has_group_departed(state: LedgerState, candidate_version: int = -1) -> bool:
     """Judge by the census's latest contacts, which also continue between trials."""
+    if has_check_in_drop(state.metadata):
+        return True
     census = state.metadata.census
     entry = state.versions.get(candidate_version)
     candidate_seconds = np.inf if entry is None else entry.time_seconds

@@ -5,6 +5,7 @@ from typing import NamedTuple
 from fedpace.ledger.records import DecisionReason, Evidence
 from fedpace.ledger.state import Metadata
 from fedpace.serving import requests
+from fedpace.serving.departures import has_check_in_drop
 from fedpace.serving.state import HoldCause
 
 
@@ -36,6 +37,8 @@ def _find_cause(metadata: Metadata) -> tuple[HoldCause, str | None]:
     gate, trial = metadata.serving, metadata.serving.trial
     if (absence := metadata.census.absence) is not None:
         return HoldCause.ABSENT_DEVICES, absence.cohort and f"cohort:{absence.cohort}"
+    if has_check_in_drop(metadata):
+        return HoldCause.CHECK_IN_DROP, None
     if trial is not None and trial.wait_cause != HoldCause.AWAITING_REPORTS:
         return trial.wait_cause, next(iter(trial.awaited_cohorts), None)
     for last in gate.decisions[-1:]:

@@ -150,6 +150,7 @@ def apply_job(state: LedgerState, record: JobRecord) -> bool:
         invitation.version, invitation.arm = record.base_version, probe.arm
         invitation.cohort_group = groups.get_cohort_group(gate, record.cohort)
         invitation.usual_loss = gate.usual_losses.get(device.device_index) if device else None
+        invitation.usual_delay_seconds = requests.get_usual_delay(state, record.device_id)
         trial.invitations[get_probe_key(record.base_version, record.device_id)] = invitation
         trial.arm_counts[probe.arm] += 1
         budget.charge_updates(gate, 0, 1)

@@ -11,11 +11,13 @@ from fedpace.policy.registry import DEFAULT_NAMES
 from fedpace.serving import groups
 from fedpace.serving.census import coverage, panel
 from fedpace.serving.census.state import Trait
-from fedpace.serving.departures import list_label_groups
+from fedpace.serving.departures import has_check_in_drop, list_label_groups
 from fedpace.serving.loss_level import has_training_diverged
 from fedpace.serving.state import Comparison, Invitation, get_invitation_key, get_probe_key
 
 MAX_INVITATION_COUNT = 2048  # Per trial.
+# Unanswered requests to an awaited cohort. A large, slow one would otherwise spend the budget.
+_MAX_COHORT_REQUEST_COUNT = 48
 _FIRST_UPDATE_COUNT = 32  # Before the first trial of probes; in a small fleet, one per 4 devices.
 _MAX_GAP_RATIO = 8  # Of `report_timeout_seconds`. A longer gap is an outage, not the usual one.
 
@@ -86,6 +88,8 @@ def can_start_trial(metadata: Metadata, evidence: Evidence, now_seconds: float) 
     gate = metadata.serving
     if gate.candidate is None or gate.trial or metadata.census.absence is not None:
         return False
+    if has_check_in_drop(metadata):
+        return False
     if evidence == Evidence.PROBES:
         # Only a trial gives the step the served weights, from which training then restarts.
         is_due = gate.probe_credit >= 0 or needs_restore(metadata)
@@ -136,15 +140,18 @@ def needs_validator(
 ) -> bool:
     if get_invitation_key(trial.number, device_id) in trial.invitations:
         return False
-    is_awaited = bool(trial.awaited_cohorts) and not set(trial.awaited_cohorts).isdisjoint(
-        [
-            groups.get_cohort_group(state.metadata.serving, cohort),
-            *list_label_groups(state, device_id),
-        ]
+    if is_sampled(state, trial, device_id, now_seconds):
+        return True
+    if not trial.awaited_cohorts or len(trial.invitations) >= MAX_INVITATION_COUNT:
+        return False
+    name = groups.get_cohort_group(state.metadata.serving, cohort)
+    if set(trial.awaited_cohorts).isdisjoint([name, *list_label_groups(state, device_id)]):
+        return False
+    outstanding_count = sum(
+        item.is_for_cohort and item.cohort_group == name and not (item.has_report or item.is_lost)
+        for item in trial.invitations.values()
     )
-    return is_sampled(state, trial, device_id, now_seconds) or (
-        is_awaited and len(trial.invitations) < MAX_INVITATION_COUNT
-    )
+    return outstanding_count < _MAX_COHORT_REQUEST_COUNT
 
 
 def is_sampled(state: LedgerState, trial: Comparison, device_id: str, now_seconds: float) -> bool:
@@ -197,6 +204,15 @@ def compute_gap_seconds(state: LedgerState, device_id: str, now_seconds: float) 
     )
     gap_seconds = 0.0 if start_seconds is None else max(0.0, now_seconds - start_seconds)
     return min(gap_seconds, get_max_gap_seconds(metadata))
+
+
+def get_usual_delay(state: LedgerState, device_id: str) -> float:
+    """Return the census's delay for the device, or else that of its last update, or else 0."""
+    row = panel.find_row(state.metadata.census, compute_device_key(device_id)[0])
+    if row is not None:
+        return float(row["delay_seconds"])
+    device = state.find_device(device_id)
+    return device.history.arrival_time_seconds - device.history.base_time_seconds if device else 0.0
 
 
 def _needs_profile(metadata: Metadata, device_id: str, cohort: str, can_validate: bool) -> bool:

@@ -114,7 +114,9 @@ def select_sample(
         return item.invitation.has_gap(long_seconds)
 
     def has_long_delay(item: Response) -> bool:
-        return item.observation.latency_seconds >= fleet.long_delay_seconds
+        # An outage that held a device's update gives it a long delay, which no probe repeats.
+        seconds = max(item.observation.latency_seconds, item.invitation.usual_delay_seconds)
+        return seconds >= fleet.long_delay_seconds
 
     counts = [sum(map(has_long_gap, arm)) for arm in arms]
     # The census takes a device that never uploads for one with a long gap.
@@ -139,7 +141,10 @@ def do_slow_devices_agree(gate: ServingGate, trial: Comparison, fleet: FleetView
     Their late validation reports of the last accepted candidates show the same.
     """
     if trial.evidence == Evidence.VALIDATION:
-        return gate.strictness < INITIAL_STRICTNESS and are_slow_classes_improving(gate)
+        return gate.strictness < INITIAL_STRICTNESS and (
+            are_slow_classes_improving(gate)
+            or (fleet.are_slow_devices_alike and are_slow_devices_known(gate, fleet))
+        )
     if trial.slow_classes is None or not are_slow_devices_known(gate, fleet):
         return False
     if fleet.are_slow_devices_alike:

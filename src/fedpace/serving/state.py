@@ -84,6 +84,7 @@ class HoldCause(enum.StrEnum):
 
     NO_CANDIDATE = "no_candidate"
     ABSENT_DEVICES = "absent_devices"
+    CHECK_IN_DROP = "check_in_drop"
     DISCOVERING_DEVICES = "discovering_devices"
     AWAITING_BUDGET = "awaiting_budget"
     AWAITING_REPORTS = "awaiting_reports"
@@ -125,6 +126,7 @@ class Invitation(StoredState, array_like=True):
     is_for_cohort: bool = False  # Asked beyond the random sample, so only its cohort counts it.
     observation: Observation | None = None
     is_lost: bool = False
+    usual_delay_seconds: float = 0.0  # Of the device's earlier updates, if it has any.
 
     @property
     def has_report(self) -> bool:

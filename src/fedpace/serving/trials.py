@@ -13,6 +13,7 @@ from fedpace.ledger.settings import ValidationSettings
 from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.rollout import channels
 from fedpace.serving import budget, departures, groups, loss_review, requests
+from fedpace.serving.estimates import compute_quantile
 from fedpace.serving.fleet import FleetView, describe_fleet
 from fedpace.serving.history import MAX_SUMMARY_COUNT, REASONS_WITHOUT_RESULT, append_decision
 from fedpace.serving.loss_level import are_losses_serving, get_level, record_claimed_gain
@@ -191,6 +192,13 @@ def _schedule_review(metadata: Metadata, trial: Comparison) -> None:
     outstanding_count = len(trial.invitations) - count
     trial.review_report_count = count + 1 + min(count // 8, outstanding_count // 2 + count // 32)
     minimum_seconds = metadata.settings.validation.report_timeout_seconds / 100
+    latencies = [
+        item.observation.latency_seconds for item in trial.invitations.values() if item.observation
+    ]
+    if latencies and trial.evidence == Evidence.VALIDATION:
+        # Replacing lost requests takes several reviews, so those of a fast fleet are closer.
+        median_seconds = max(compute_quantile(latencies, 0.5), minimum_seconds / 100)
+        minimum_seconds = min(minimum_seconds, median_seconds)
     duration_seconds = now_seconds - trial.start_time_seconds
     trial.review_time_seconds = now_seconds + max(duration_seconds / 8, minimum_seconds)
 

@@ -27,7 +27,7 @@ _HEAVY_CONCENTRATION = 4.0  # Exponentially distributed losses have a concentrat
 _CLEAR_GAIN_RATIO, _CLEAR_GAIN_TRIAL_COUNT = 0.1, 3
 # Shares of the gate's age. Waiting for the first costs little; after the second, a newer
 # candidate is more promising than further reports.
-_FREE_WAIT_RATIO, _DURATION_RATIO = 0.03, 0.1
+_FREE_WAIT_RATIO, _DURATION_RATIO = 0.01, 0.1
 
 
 class ValidationReviewer(Reviewer):

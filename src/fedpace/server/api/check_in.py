@@ -209,6 +209,7 @@ class CheckInService:
         )
         if seconds and device and (key := find_presence_key(state, device_id, now_seconds)):
             activity.presence_keys.add(key)
+        activity.unlogged_check_in_count += 1
         return seconds
 
 

@@ -5,6 +5,7 @@ from contextlib import suppress
 from typing import NoReturn
 
 from fedpace.errors import FedpaceError
+from fedpace.ledger.census_updates import needs_check_in_count
 from fedpace.ledger.records import FailureRecord, PresenceRecord, RefusalRecord
 from fedpace.ledger.timeline.machine import count_unlogged_refusals
 from fedpace.policy.admission import CheckInCount
@@ -68,10 +69,12 @@ class RefusalLog:
                 await replica.commit_record(record)
 
     async def commit_presence(self) -> None:
-        """A lost record only makes a few devices of the census look late."""
-        keys, self._activity.presence_keys = sorted(self._activity.presence_keys), set()
-        if keys:
-            record = PresenceRecord(self._replica.clock.get_time(), keys)
+        """A lost record only makes a few devices look late, and the check-in rate low once."""
+        activity, is_counted = self._activity, needs_check_in_count(self._replica.state.metadata)
+        keys, activity.presence_keys = sorted(activity.presence_keys), set()
+        count, activity.unlogged_check_in_count = activity.unlogged_check_in_count * is_counted, 0
+        if keys or count:
+            record = PresenceRecord(self._replica.clock.get_time(), keys, count)
             with suppress(FedpaceError, OSError):
                 await self._replica.commit_record(record)
 

@@ -60,6 +60,20 @@ class Coverage(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fiel
     is_biased: bool = True  # A new subset has to pass one test.
 
 
+class RateDrop(msgspec.Struct, frozen=True, array_like=True, forbid_unknown_fields=True):
+    """The rate of check-ins has suddenly fallen below `reference_rate`, which is per second."""
+
+    start_seconds: float
+    reference_rate: float
+    window_length: int  # In intervals of `CheckInRate.totals`.
+
+
+class CheckInRate(msgspec.Struct, forbid_unknown_fields=True):
+    total_count: int = 0  # Of the whole fleet's logged check-ins.
+    totals: list[tuple[float, int]] = []  # Times and their `total_count`, oldest first.
+    drop: RateDrop | None = None
+
+
 class Census(msgspec.Struct, forbid_unknown_fields=True):
     rows: bytearray = bytearray()  # An array of PANEL_DTYPE.
     level: int = 0  # The panel samples one device in 2^level.
@@ -73,3 +87,4 @@ class Census(msgspec.Struct, forbid_unknown_fields=True):
     coverages: dict[int, Coverage] = {}  # By trait, if enough devices have it for a test.
     absence: Absence | None = None
     return_seconds: float | None = None  # When the last absence ended.
+    check_in_rate: CheckInRate = msgspec.field(default_factory=CheckInRate)

@@ -17,7 +17,7 @@ from fedpace.aggregation.selection import Selection, select_updates
 from fedpace.aggregation.step import Publication, StepFailedError, finish_step, plan_step, skip_step
 from fedpace.errors import InvariantError
 from fedpace.ledger import records
-from fedpace.ledger.census_updates import find_presence_key
+from fedpace.ledger.census_updates import find_presence_key, needs_check_in_count
 from fedpace.ledger.check_in import compute_wait_seconds
 from fedpace.ledger.devices import compute_device_key
 from fedpace.ledger.machine import apply_record, discard_history
@@ -36,6 +36,7 @@ from fedpace.rollout.channels import describe_record
 from fedpace.rollout.labels import build_label_records
 from fedpace.rollout.promotion import build_due_record
 from fedpace.rollout.state import StageComparison
+from fedpace.serving.census.check_in_rate import compute_interval_seconds
 from fedpace.serving.census.sketch import compute_sketch
 from fedpace.serving.check_ins import build_job_record, should_ask_device
 from fedpace.serving.state import Comparison
@@ -76,6 +77,7 @@ class VirtualCoordinator:
         # By version that is or may be served: its inference weights, and their compact form.
         self._live_weights = {0: (weights, weights)}
         self._admission = JobAdmission()
+        self._unlogged_check_in_count, self._next_presence_seconds = 0, 0.0
         self.failed_step_count = 0
         self.channel_events: list[tuple[float, str]] = []
         self.first_step_error: str | None = None
@@ -108,7 +110,18 @@ class VirtualCoordinator:
         )
         if seconds and device and (key := find_presence_key(self.state, device_id, now_seconds)):
             self._append_record(records.PresenceRecord(now_seconds, [key]))
+        self._count_check_in(now_seconds)
         return seconds
+
+    def _count_check_in(self, now_seconds: float) -> None:
+        self._unlogged_check_in_count += 1
+        if now_seconds >= self._next_presence_seconds:
+            metadata, count = self.state.metadata, self._unlogged_check_in_count
+            timeout_seconds = metadata.settings.validation.report_timeout_seconds
+            self._next_presence_seconds = now_seconds + compute_interval_seconds(timeout_seconds)
+            self._unlogged_check_in_count = 0
+            if needs_check_in_count(metadata):
+                self._append_record(records.PresenceRecord(now_seconds, [], count))
 
     def get_training_weights(self, encoding: int) -> Vector:
         """Return what a device decodes from a download in the `encoding` of its job's terms."""
