@@ -1,6 +1,7 @@
 """Thresholds and bounds in the ledger. `score_version` has the expected values."""
 
 import dataclasses
+import zlib
 
 import pytest
 
@@ -111,6 +112,19 @@ def test_candidate_with_too_little_evidence_is_withheld(score, expected):
     assert get_offer(driver) == expect_offer(1)
     (problem,) = find_detection_problems(driver.metadata)
     assert "withheld version 2" in problem.message and expected in problem.message
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the rate's error exceeds its limit")
+def test_thousand_devices_with_sixteen_rows_get_a_threshold_for_one_percent():
+    def score_household(device_id, version):
+        """Each device has its own scale, so its alarms are correlated."""
+        result = score_version(device_id, version, row_count=16)
+        scale = 1.02 ** (zlib.crc32(device_id.encode()) % 200)
+        return dataclasses.replace(result, normal_scores=scale * result.normal_scores)
+
+    driver = DetectorDriver(1000, score_household, false_alarm_rate=0.01)
+    driver.validators = driver.validators[:700]  # 30% are offline.
+    assert driver.decide_version().reason == "accepted"
 
 
 @pytest.mark.parametrize("change", ["false_alarm_rate=0.2", "refresh_seconds=1"])

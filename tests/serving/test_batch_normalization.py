@@ -1,6 +1,7 @@
 """What the gate can know about a model with running statistics, if each device's data is skewed."""
 
 import numpy as np
+import pytest
 
 from tests.policy.properties.test_known_issues import SkewedBatchNormTask
 from tests.support.batch_norm_task import ROW_COUNT, SCHEMA
@@ -25,6 +26,21 @@ def test_losses_in_evaluation_mode_protect_the_served_model():
         served_ratios.append(task.compute_inference_loss(served) / initial_loss)
         candidate_ratios.append(task.compute_inference_loss(candidate) / initial_loss)
     assert max(served_ratios) <= 1.05 < max(candidate_ratios)
+
+
+class LosslessTask(SkewedBatchNormTask):
+    def train(self, device_index, weights):
+        return super().train(device_index, weights)[0], None
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="slopes omit the running statistics")
+def test_served_model_is_protected_without_any_loss():
+    task = LosslessTask()
+    fleet = VirtualFleet(SCHEMA, task.initial, task.train, [600] * 100, None)
+    limit = 1.05 * task.compute_inference_loss(task.initial)
+    for minute in range(10, 360, 10):
+        fleet.run_until(60 * minute)
+        assert task.compute_inference_loss(fleet.read_served_weights()) <= limit
 
 
 def test_losses_in_training_mode_cannot_decide_for_both_kinds_of_firmware():
