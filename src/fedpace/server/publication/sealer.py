@@ -2,7 +2,7 @@
 
 Commit order: the files, then the SealRecord, then a read-back on every holder, then the manifest
 and the trim in one transaction. After a crash in between, the next publisher continues from the
-ledger's last seal.
+ledger's last seal. A node stops writing a seal's files when it loses publication.
 """
 
 import asyncio
@@ -23,6 +23,7 @@ from fedpace.ledger.records import Extent, SealRecord
 from fedpace.ledger.state import LedgerState
 from fedpace.model.encoding import get_max_payload_length
 from fedpace.runtime.failpoints import reach_failpoint
+from fedpace.server.publication.cancellation import run_while
 from fedpace.server.replica.heartbeats import HeartbeatMonitor
 from fedpace.server.replica.replica import Replica
 
@@ -52,6 +53,7 @@ _TRIM_DELAY_SECONDS = 1.0
 _MAX_UNSEALED_SECONDS = 86400.0
 # Above the delay after a failed seal, and below the time after which a standby takes over.
 _MAX_PUBLICATION_DELAY_SECONDS = 4.0
+_SUSPENDED_POLL_SECONDS = 1.0
 
 _logger = structlog.get_logger()
 
@@ -91,21 +93,35 @@ class _Draft(NamedTuple):
 class Sealer:
     def __init__(self, replica: Replica, store: ExtentStore, monitor: HeartbeatMonitor) -> None:
         self._replica, self._store, self._monitor = replica, store, monitor
-        # Kept after a failed commit, so that a retry writes no second set of files.
+        # Kept after a failure or a cancellation, so that a retry writes no second set of files.
         self._draft: _Draft | None = None
         self._trimmed_sequence = 0  # A lower bound: another voter may have trimmed further.
         self._last_seal_seconds = -math.inf  # Of this process's last seal, in ledger time.
 
     async def seal_if_due(self) -> None:
-        replica, draft = self._replica, self._draft
-        if draft is None or (draft.incarnation, draft.contents.previous_sequence) != (
-            replica.incarnation,
-            replica.state.seals[-1].sequence,
-        ):
-            draft = self._draft = await self._capture_draft() if self._is_seal_due() else None
-        if draft is not None:
-            await self._commit_draft(draft)
-            self._draft = None
+        """If another node takes over, return once it has sealed or this node has finished.
+
+        The draft holds memory until then. It is resumed if publication returns first, so seals
+        also finish while takeovers are more frequent than a seal takes.
+        """
+        if self._draft is None or not self._is_current(self._draft):
+            self._draft = await self._capture_draft() if self._is_seal_due() else None
+        while self._draft is not None and self._is_current(self._draft):
+            if not self._is_publisher():
+                await self._replica.wait_for_change(_SUSPENDED_POLL_SECONDS)
+            elif await self._commit_draft(self._draft):
+                break
+        self._draft = None
+
+    def _is_publisher(self) -> bool:
+        return self._replica.state.publisher in (None, self._replica.node_name)
+
+    def _is_current(self, draft: _Draft) -> bool:
+        """Return whether the ledger could still accept the seal of `draft`."""
+        return (
+            draft.incarnation == self._replica.incarnation
+            and draft.contents.previous_sequence == self._replica.state.seals[-1].sequence
+        )
 
     async def wait_for_overdue_seal(self) -> None:
         """Keep the first version after an outage out of the seal of the versions before it."""
@@ -139,15 +155,23 @@ class Sealer:
             raise
         return _Draft(incarnation, contents, policy_state, RetriedAppends(self._store.writer))
 
-    async def _commit_draft(self, draft: _Draft) -> None:
+    async def _commit_draft(self, draft: _Draft) -> bool:
+        """Return False if the write was cancelled before the record."""
         replica, (incarnation, contents, policy_state, appends) = self._replica, draft
         appends.start_attempt()
-        seal = await write_seal(contents, policy_state, appends)
+        seal = await run_while(
+            lambda: self._is_publisher() and self._is_current(draft),
+            write_seal(contents, policy_state, appends),
+        )
+        if seal is None:
+            _logger.info("seal cancelled", sequence=contents.sequence)
+            return False
         reach_failpoint("seal.after_files")
         if await replica.commit_record(SealRecord(replica.node_name, incarnation, seal)):
             self._last_seal_seconds = replica.clock.get_time()
             _logger.info("sealed", sequence=seal.sequence, version=seal.version)
         reach_failpoint("seal.after_append")
+        return True
 
     async def trim_if_due(self) -> None:
         replica = self._replica
