@@ -57,7 +57,7 @@ class Server:
 
 
 @contextlib.asynccontextmanager
-async def run_server(tls=None):
+async def run_server(tls=None, **options):
     context = None if tls is None else ssl.create_default_context(cafile=tls.authority_path)
     server = Server(find_free_ports(1)[0], context)
     task = asyncio.create_task(
@@ -66,6 +66,7 @@ async def run_server(tls=None):
             create_listener(HOST, server.port),
             tls=tls,
             max_discard_bytes=1 << 20,
+            **options,
         )
     )
     await asyncio.sleep(0)
@@ -251,3 +252,24 @@ async def test_client_that_left_gets_no_handshake(tmp_path):
             client.shutdown(socket.SHUT_WR)
             with contextlib.suppress(ConnectionResetError):
                 assert await asyncio.to_thread(client.recv, 1) == b""
+
+
+async def test_handshakes_pause_while_requests_are_held(tmp_path, monkeypatch):
+    tls = create_authority().issue_node_files(tmp_path, "node1", [HOST])
+    is_paused, is_drained, sleep = asyncio.Event(), asyncio.Event(), asyncio.sleep
+
+    async def pause_until_drained(seconds):
+        if seconds != stream_server._HELD_REQUEST_PAUSE_SECONDS:
+            return await sleep(seconds)
+        is_paused.set()
+        await is_drained.wait()
+
+    monkeypatch.setattr(stream_server, "_HELD_REQUEST_PAUSE_SECONDS", 1234.0)
+    monkeypatch.setattr(asyncio, "sleep", pause_until_drained)
+    async with run_server(tls, has_held_requests=lambda: not is_drained.is_set()) as server:
+        connection = asyncio.create_task(server.connect(GET))
+        await asyncio.wait([connection], timeout=0.2)
+        assert is_paused.is_set()
+        assert not connection.done()
+        is_drained.set()
+        assert (await read_response((await connection)[0]))[0] == 200

@@ -155,3 +155,13 @@ async def test_shutdown_refuses_waiting_requests(clock):
     draining = asyncio.create_task(router.drain_requests())
     assert [response.status for response in await responses] == [200] * LIMIT + [503]
     draining.cancel()
+
+
+@pytest.mark.parametrize("is_limited", [True, False])
+async def test_only_a_backlog_under_backpressure_counts_as_held(clock, is_limited):
+    queue = RequestQueue(lambda: is_limited)
+    for _ in range(2 * LIMIT):
+        queue.acquire_admission()
+    assert not queue.has_held_requests()
+    queue.acquire_admission()
+    assert queue.has_held_requests() == is_limited

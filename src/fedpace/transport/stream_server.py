@@ -38,6 +38,9 @@ _ACCEPT_BATCH_SIZE = 256
 _START_COUNT_RANGE = (1, 8)
 _TARGET_ITERATION_SECONDS = 0.01
 _POLL_SECONDS = 0.02
+# Between starts while requests are held. Those start only in idle time, which handshakes would
+# otherwise fill with requests that are held too. See journal/connection-overload.md.
+_HELD_REQUEST_PAUSE_SECONDS = 0.02
 # At the connection limit, how often the held requests are checked for clients that have left.
 _SWEEP_INTERVAL_SECONDS = 0.5
 _HANDSHAKE_TIMEOUT_SECONDS = 60.0
@@ -134,6 +137,7 @@ class StreamServer:
         listener_socket: socket.socket,
         queue: ConnectionQueue | None = None,
         process_count: int = 1,
+        has_held_requests: Callable[[], bool] = lambda: False,
     ) -> None:
         """Without a `queue`, every connection starts at once."""
         listener = SocketStream(listener_socket)
@@ -143,7 +147,7 @@ class StreamServer:
                 "accept",
                 self._accept_connections(listener.accept_socket, max_count)
                 if queue is None
-                else self._queue_connections(listener, queue, max_count),
+                else self._queue_connections(listener, queue, max_count, has_held_requests),
             )
         ] = listener
 
@@ -181,7 +185,11 @@ class StreamServer:
             await asyncio.sleep(0)
 
     async def _queue_connections(
-        self, listener: SocketStream, queue: ConnectionQueue, max_count: int
+        self,
+        listener: SocketStream,
+        queue: ConnectionQueue,
+        max_count: int,
+        has_held_requests: Callable[[], bool],
     ) -> NoReturn:
         (minimum_start_count, max_start_count), start_count = _START_COUNT_RANGE, 1
         # Without a handshake, a refusal costs almost as much as a start.
@@ -189,6 +197,8 @@ class StreamServer:
             minimum_start_count = start_count = max_start_count
         with closing(queue):
             while True:
+                if self._select_context is not None and has_held_requests():
+                    await asyncio.sleep(_HELD_REQUEST_PAUSE_SECONDS)
                 if queue and self._handshake_count >= 2 * _MAX_HANDSHAKE_COUNT:
                     self._handshake_finished.clear()
                     await self._handshake_finished.wait()

@@ -66,6 +66,10 @@ class RequestQueue:
         self._waiters.append((now, future))
         return future
 
+    def has_held_requests(self) -> bool:
+        """Return whether more than one batch waits for idle time."""
+        return self._is_limited and len(self._waiters) > _BATCH_SIZE
+
     def refuse_requests(self, reason: Reason, message: str, before_time: float = math.inf) -> None:
         """Fail the future of each waiting request that arrived before `before_time`."""
         while self._waiters and self._waiters[0][0] < before_time:

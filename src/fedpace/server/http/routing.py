@@ -64,6 +64,9 @@ class Router:
         while self._active_count:
             await asyncio.sleep(0.01)
 
+    def has_held_requests(self) -> bool:
+        return any(queue.has_held_requests() for queue in self._queues.values())
+
     def find_endpoint(self, request: Request) -> Endpoint | None:
         """Return the route of the request's path, if it has a handler for the method."""
         method = "GET" if request.method == "HEAD" else request.method

@@ -85,6 +85,7 @@ class FrontEnd:
                     max_discard_bytes=get_max_payload_length(state.schema),
                     ticket_key=shared.ticket_key,
                     on_refusal=self.activity.record_refused_connection,
+                    has_held_requests=self._router.has_held_requests,
                 )
             )
         shared.ticket_key.randomize_bytes()

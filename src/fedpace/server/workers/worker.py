@@ -164,6 +164,7 @@ class _Worker:
             ticket_key=self._reader.shared.ticket_key,
             process_count=self._config.worker_count,
             on_refusal=self._activity.record_refused_connection,
+            has_held_requests=self._router.has_held_requests,
         )
 
     def _handle_request(self, request: Request) -> Awaitable[Response]:

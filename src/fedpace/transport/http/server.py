@@ -35,11 +35,13 @@ async def serve_http(
     ticket_key: TicketKey | None = None,
     process_count: int = 1,
     on_refusal: Callable[[], None] = lambda: None,
+    has_held_requests: Callable[[], bool] = lambda: False,
 ) -> None:
     """Serve until cancelled, then give the responses that are being sent a moment to finish.
 
     `process_count` processes share `listener`, its limit of connections, and `ticket_key`.
-    `on_refusal` runs for each connection that is refused for overload.
+    `on_refusal` runs for each connection that is refused for overload. Handshakes slow down while
+    `has_held_requests` is true.
     """
     select_context = None if tls is None else DeviceContexts(tls, ticket_key).select_context
     server = StreamServer(
@@ -51,7 +53,7 @@ async def serve_http(
         return b"" if tls else _build_overload_refusal(round(time.monotonic(), 2))
 
     queue = ConnectionQueue(build_refusal, on_refusal, _is_from_operator)
-    server.start_accepting(listener, queue, process_count)
+    server.start_accepting(listener, queue, process_count, has_held_requests)
     try:
         await asyncio.Event().wait()
     finally:
