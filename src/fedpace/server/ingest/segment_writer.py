@@ -50,6 +50,8 @@ _WORKER_INLINE_BYTES = _SEGMENT_BYTES
 # Each segment costs three fsyncs, and every worker writes its own. A busy worker waits longer, for
 # larger segments: the longest at this many uploads per second.
 _WORKER_INTERVAL_RANGE, _BUSY_WORKER_RATE = (0.01, 0.04), 200.0
+# A replicated segment has about three times the fixed cost; see journal/cycle-cpu.md.
+_REPLICATED_INTERVAL_RATIO, _MAX_REPLICATED_INTERVAL_SECONDS = 3, 0.08
 
 
 @dataclass(slots=True)
@@ -114,6 +116,9 @@ class SegmentWriter:
         if not self._is_in_worker:
             return seconds
         load_seconds = self._load_interval.compute_seconds(time.monotonic())
+        if len(self._reader.view.members) > 1:
+            load_seconds *= _REPLICATED_INTERVAL_RATIO
+            load_seconds = min(load_seconds, _MAX_REPLICATED_INTERVAL_SECONDS)
         return max(seconds, _WORKER_INTERVAL_RANGE[0], load_seconds)
 
     async def _write_segment(self, uploads: list[_Upload]) -> None:
