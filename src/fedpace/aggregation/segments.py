@@ -5,17 +5,18 @@ holder that sums an update fills its slot, so adding the holders' totals also co
 """
 
 from collections.abc import Callable, Iterator, Sequence
-from itertools import groupby, pairwise
+from itertools import accumulate, groupby, pairwise
 
 import msgspec
 import numpy as np
 from numpy.typing import ArrayLike
 
+from fedpace.aggregation.payload_sums import PayloadRun, sum_payloads
 from fedpace.aggregation.step import StepPlan
-from fedpace.aggregation.sums import BufferScaling, IntegerArray, sum_updates
+from fedpace.aggregation.sums import IntegerArray
 from fedpace.ledger.records import Extent
-from fedpace.model.encoding import ByteBuffer, Encoding, decode_vector, get_payload_length
-from fedpace.model.schema import ModelSchema, Vector
+from fedpace.model.encoding import ByteBuffer, decode_vector, get_payload_length
+from fedpace.model.schema import ModelSchema
 from fedpace.serving.census.sketch import SKETCH_SIZE, compute_sketch
 
 # The totals, and the sequences of the unreadable segments.
@@ -77,14 +78,14 @@ def sum_segments(
     unreadable_sequences = []
     sketches = np.zeros((tasks[0].sketch_count, SKETCH_SIZE), np.int64)
 
-    def generate_updates() -> Iterator[Vector]:
-        for task in tasks:
+    def generate_runs() -> Iterator[PayloadRun]:
+        first_indexes = accumulate((len(task.offsets) for task in tasks), initial=0)
+        for task, first_index in zip(tasks, first_indexes, strict=False):
             segment = read_segment(task.extent)
             if segment is None:
                 unreadable_sequences.append(task.sequence)
-                yield from [np.zeros(schema.size, np.float32)] * len(task.offsets)
                 continue
-            yield from _decode_updates(schema, task, segment)
+            yield from _split_into_runs(schema, task, segment, first_index)
             for offset, slot in task.sketch_slots.items():
                 encoding = task.encodings[task.offsets.index(offset)]
                 payload = slice_payload(schema, segment, offset, encoding)
@@ -92,30 +93,24 @@ def sum_segments(
 
     shifts = np.array([shift for task in tasks for shift in task.update_shifts], np.int64)
     integers = np.array([column for task in tasks for column in task.integers], np.int64).T
-    buffers = None
-    if statistic_shifts := [shift for task in tasks for shift in task.statistic_shifts]:
-        buffers = BufferScaling.from_schema(schema, np.array(statistic_shifts, np.int64))
-    totals = sum_updates(generate_updates(), shifts, integers, schema.size, buffers)
+    values = [shift for task in tasks for shift in task.statistic_shifts]
+    statistic_shifts = np.array(values, np.int64) if values else None
+    totals = sum_payloads(schema, generate_runs(), shifts, integers, statistic_shifts)
     return join_totals(totals, sketches), unreadable_sequences
 
 
-def _decode_updates(
-    schema: ModelSchema, task: SegmentTask, segment: ByteBuffer
-) -> Iterator[Vector]:
-    """Yield the task's updates. Adjacent float32 payloads come as one matrix, without a copy."""
-    row_bytes = get_payload_length(schema, Encoding.FLOAT32)
-    # Within a run of adjacent float32 payloads, the offset minus `index * row_bytes` is constant.
-    runs = groupby(
-        enumerate(zip(task.offsets, task.encodings, strict=True)),
-        lambda item: (item[1][0] - item[0] * row_bytes, item[1][1]),
+def _split_into_runs(
+    schema: ModelSchema, task: SegmentTask, segment: ByteBuffer, first_index: int
+) -> Iterator[PayloadRun]:
+    lengths = {encoding: get_payload_length(schema, encoding) for encoding in set(task.encodings)}
+    # Within a run, the offset minus the index times the length is constant.
+    keys = (
+        (offset - index * lengths[encoding], encoding)
+        for index, (offset, encoding) in enumerate(zip(task.offsets, task.encodings, strict=True))
     )
-    for (_, encoding), items in runs:
-        offsets = [offset for _, (offset, _) in items]
-        if encoding == Encoding.FLOAT32:
-            run = memoryview(segment)[offsets[0] : offsets[-1] + row_bytes]
-            yield decode_vector(schema, run).reshape(len(offsets), schema.size)
-        else:
-            for offset in offsets:
-                yield decode_vector(
-                    schema, slice_payload(schema, segment, offset, encoding), encoding
-                )
+    index = 0
+    for (_, encoding), items in groupby(keys):
+        count = len(list(items))
+        data = np.frombuffer(segment, np.uint8, count * lengths[encoding], task.offsets[index])
+        yield PayloadRun(first_index + index, encoding, data.reshape(count, -1), len(segment))
+        index += count

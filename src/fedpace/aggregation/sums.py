@@ -27,7 +27,7 @@ BLOCK_SIZE = 32
 _TOTAL_WEIGHT_BITS = 62 - VALUE_BITS
 _MAX_FLOAT32_EXPONENT = 127
 # Values per call: a tile of float64 fits the L2 cache.
-_TILE_SIZE = 1 << 15
+_TILE_SIZE = 1 << 16
 _MAX_BLOCK_BYTES = 128 << 20
 # An integer weight below this has a rounding error above 1%.
 _MIN_INTEGER, _MAX_ADDED_ROW_COUNT = 50, 3
@@ -137,7 +137,7 @@ def sum_updates(
     columns of `integers` are those of FixedPointWeights for the subset.
     """
     totals = np.zeros((len(integers), size), np.int64)
-    scales = _compute_scales(update_shifts)
+    scales = compute_scales(update_shifts)
     if buffers is not None:
         updates = _scale_by_role(updates, scales, buffers)
         scales = np.ones_like(scales)
@@ -145,25 +145,25 @@ def sum_updates(
     for block in _generate_scaled_blocks(updates, scales, size):
         block_weights = integers[:, start : start + len(block)].astype(np.float64)
         column_count = min(_TILE_SIZE // max(block_weights.shape), size)
+        tile = np.empty((len(block), column_count))
         for column in range(0, size, column_count):
-            columns = slice(column, column + column_count)
-            # A ufunc that casts does so through a small buffer, at half the speed of `astype`.
-            product = block_weights @ block[:, columns].astype(np.float64)
-            totals[:, columns] += product.astype(np.int64)
+            values, sums = (array[:, column : column + column_count] for array in (block, totals))
+            product = block_weights @ np.rint(values, out=tile[:, : values.shape[1]])
+            np.add(sums, product, out=sums, dtype=np.int64, casting="unsafe")
         start += len(block)
     if start != len(scales):
         raise ValueError(f"expected {len(scales)} updates, got {start}")
     return totals
 
 
-def _compute_scales(shifts: IntegerArray) -> Vector:
+def compute_scales(shifts: IntegerArray) -> Vector:
     return np.ldexp(np.float32(1), shifts.astype(np.int32))
 
 
 def _scale_by_role(
     updates: Iterable[Vector], scales: Vector, buffers: BufferScaling
 ) -> Iterator[Vector]:
-    statistic_scales = _compute_scales(buffers.statistic_shifts)
+    statistic_scales = compute_scales(buffers.statistic_shifts)
     statistics, constants = map(np.flatnonzero, (buffers.is_statistic, buffers.is_constant))
     rows = (row for matrix in updates for row in np.atleast_2d(matrix))
     for row, scale, statistic_scale in zip(rows, scales, statistic_scales, strict=True):
@@ -176,14 +176,13 @@ def _scale_by_role(
 def _generate_scaled_blocks(
     updates: Iterable[Vector], scales: Vector, size: int
 ) -> Iterator[Vector]:
-    """Yield the scaled and rounded updates, at most BLOCK_SIZE at a time, in one reused matrix."""
+    """Yield the updates times their scales, at most BLOCK_SIZE at a time, in one reused matrix."""
     row_count = max(1, min(BLOCK_SIZE, len(scales), _MAX_BLOCK_BYTES // (4 * size)))
     block, filled_count = np.empty((row_count, size), np.float32), 0
     for rows in map(np.atleast_2d, updates):
         while count := min(len(rows), row_count - filled_count):
             destination = block[filled_count : filled_count + count]
             np.multiply(rows[:count], scales[:count].reshape(count, 1), out=destination)
-            np.rint(destination, out=destination)  # While it is in the cache.
             rows, scales, filled_count = rows[count:], scales[count:], filled_count + count
             if filled_count == row_count:
                 yield block

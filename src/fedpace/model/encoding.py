@@ -3,6 +3,7 @@
 import enum
 import hashlib
 import math
+from dataclasses import dataclass
 from typing import Any
 
 import numpy as np
@@ -57,6 +58,30 @@ def get_tensor_encoding(tensor: TensorSpec, encoding: int) -> int:
     if encoding not in _PARAMETER_ENCODINGS:
         return encoding
     return _PARAMETER_ENCODINGS[encoding] if tensor.role == "parameter" else Encoding.FLOAT32
+
+
+@dataclass(frozen=True, slots=True)
+class TensorLayout:
+    """`start` and `size` count the vector's values, and the offsets count the payload's bytes."""
+
+    role: str
+    start: int
+    size: int
+    dtype: np.dtype[Any]
+    offset: int
+    scale_offset: int | None
+
+
+def list_tensor_layouts(schema: ModelSchema, encoding: int) -> list[TensorLayout]:
+    layouts, start, offset = [], 0, 0
+    for tensor in schema.tensors:
+        size, tensor_encoding = tensor.size, get_tensor_encoding(tensor, encoding)
+        dtype, scale_offset = _DTYPES[tensor_encoding], None
+        if tensor_encoding in _INTEGER_LIMITS:
+            scale_offset, offset = offset, offset + _SCALE_BYTES
+        layouts.append(TensorLayout(tensor.role, start, size, dtype, offset, scale_offset))
+        start, offset = start + size, offset + size * dtype.itemsize
+    return layouts
 
 
 def compute_digest(payload: ByteBuffer) -> bytes:
