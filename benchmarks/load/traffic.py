@@ -51,6 +51,8 @@ def generate_payloads(
     encoding = Encoding[encoding_name.upper()]
     pool_size = min(max(2, _PAYLOAD_POOL_BYTES // (4 * value_count)), _MAX_POOL_SIZE)
     values = generator.normal(0.0, _VALUE_SCALE, (pool_size, value_count)).astype("<f4")
+    # With another mean, the weights would grow without bound, until float16 is too coarse for them.
+    values -= values.mean(axis=0)
     prefixes = [memoryview(encode_vector(schema, row, encoding))[:-_SUFFIX_BYTES] for row in values]
     pool, name = [(prefix, hashlib.sha256(prefix)) for prefix in prefixes], encoding.name.lower()
     while True:
