@@ -98,6 +98,7 @@ def test_tls_session_resumes_in_another_worker(start_cluster, version):
     cluster, (first, second) = start_nodes(start_cluster, node_assignments=['tls="on"'])
     url, context = urlsplit(cluster.connection.urls[0]), cluster.connection.ssl_context
     context.maximum_version = version
+    context.set_alpn_protocols(["http/1.1"])  # Unlike the Python client, this one resumes.
 
     def request_session(session):
         with context.wrap_socket(

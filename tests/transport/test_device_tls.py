@@ -8,6 +8,7 @@ from types import SimpleNamespace
 import pytest
 from hypothesis import given, strategies
 
+from fedpace.client.connections import create_ssl_context
 from fedpace.deployment.certificates import create_authority
 from fedpace.transport.http import device_tls, ticket_keys
 from fedpace.transport.openssl import prefer_aes_128
@@ -75,7 +76,10 @@ def perform_handshake(contexts, client_context, session=None):
     """Return the client's end of a completed handshake."""
     to_client, to_server = ssl.MemoryBIO(), ssl.MemoryBIO()
     client = client_context.wrap_bio(to_client, to_server, session=session)
-    context = contexts.select_context(SimpleNamespace(peek_bytes=lambda: b""))
+    with contextlib.suppress(ssl.SSLWantReadError):
+        client.do_handshake()
+    to_server.write(hello := to_server.read())
+    context = contexts.select_context(SimpleNamespace(peek_bytes=lambda: hello))
     server = context.wrap_bio(to_server, to_client, server_side=True)
     for end in [client, server] * 2:
         with contextlib.suppress(ssl.SSLWantReadError):
@@ -118,6 +122,18 @@ def test_aes_128_is_preferred_and_the_whole_chain_is_sent(tmp_path, version):
     client = perform_handshake(device_tls.DeviceContexts(files), client_context)
     assert client.cipher()[0] in ("TLS_AES_128_GCM_SHA256", "ECDHE-ECDSA-AES128-GCM-SHA256")
     assert len(client._sslobj.get_unverified_chain()) == 2
+
+
+@pytest.mark.parametrize("create_context", [ssl.create_default_context, create_ssl_context])
+def test_only_the_python_client_gets_no_tls_1_3_ticket(tmp_path, create_context):
+    files = create_authority().issue_node_files(tmp_path, "node", [])
+    client_context = create_context(cafile=files.authority_path)
+    client_context.check_hostname = False
+    client_context.set_ecdh_curve("prime256v1")
+    client = perform_handshake(device_tls.DeviceContexts(files), client_context)
+    with pytest.raises(ssl.SSLWantReadError):
+        client.read()
+    assert client.session.has_ticket == (create_context is ssl.create_default_context)
 
 
 @pytest.mark.parametrize("cipher_list", ["DEFAULT:@SECLEVEL=3", "ECDHE+AES256", "ECDHE+AESGCM"])

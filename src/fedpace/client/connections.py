@@ -13,6 +13,7 @@ from aiohttp.abc import AbstractResolver, ResolveResult
 from yarl import URL
 
 from fedpace.errors import InputError
+from fedpace.protocol.messages import NO_TICKET_PROTOCOL
 
 
 class IsolatedResolver(AbstractResolver):
@@ -40,10 +41,12 @@ def create_ssl_context(cafile: str | os.PathLike[str] | None = None) -> ssl.SSLC
     with them, in TLS 1.2, every proxy whose certificate has a key on another curve.
     """
     try:
-        return ssl.create_default_context(cafile=cafile)
+        context = ssl.create_default_context(cafile=cafile)
     except OSError as error:
         error.filename = cafile and os.fspath(cafile)  # The ssl module omits it.
         raise
+    context.set_alpn_protocols(["http/1.1", NO_TICKET_PROTOCOL])
+    return context
 
 
 @functools.cache

@@ -54,6 +54,8 @@ DOWNLOADED_BYTES_HEADER = "fedpace-downloaded-bytes"
 
 MAX_DEVICE_ID_BYTES = 128
 MAX_HEADER_BYTES = 8192
+# An ALPN name, offered by a client that never resumes. A node then sends no TLS 1.3 ticket.
+NO_TICKET_PROTOCOL = "fedpace-no-ticket"
 MAX_SAMPLE_COUNT = 2**32 - 1
 
 _FAILURE_CODE_PATTERN = re.compile(r"[a-z0-9_]{1,32}")

@@ -12,6 +12,7 @@ import ssl
 import time
 from functools import partial
 
+from fedpace.protocol.messages import NO_TICKET_PROTOCOL
 from fedpace.transport.http.ticket_keys import TicketKey
 from fedpace.transport.openssl import disable_chain_building, prefer_aes_128, set_ticket_key
 from fedpace.transport.socket_stream import SocketStream
@@ -28,6 +29,7 @@ _COSTLY_SHARE_PATTERN = re.compile(rb"\x00(?:\x18\x00\x61|\x19\x00\x85)\x04")
 _HELLO_PREFIX_BYTES = 5 + 4 + 2 + 32
 # It bounds the time for parsing. Only a post-quantum key share makes a ClientHello this long.
 _MAX_HELLO_BYTES = 2048
+_NO_TICKET_NAME = NO_TICKET_PROTOCOL.encode()
 
 
 class DeviceContexts:
@@ -38,27 +40,34 @@ class DeviceContexts:
         self._applied_key = bytes(self._ticket_key)
         self._context = ReloadingContext(files, self._create_context)
         self._p256_context = ReloadingContext(files, partial(self._create_context, "prime256v1"))
+        # A TLS 1.3 ticket costs 70 microseconds and 255 bytes.
+        self._ticketless_context = ReloadingContext(
+            files, partial(self._create_context, ticket_count=0)
+        )
         self._next_costly_time = 0.0
 
     def select_context(self, stream: SocketStream) -> ssl.SSLContext:
         if (key := bytes(self._ticket_key)) != self._applied_key:
             self._applied_key = key
-            for context in (self._context, self._p256_context):
+            for context in (self._context, self._p256_context, self._ticketless_context):
                 set_ticket_key(context.get_current(), key)
-        if has_avoidable_costly_share(stream.peek_bytes()[:_MAX_HELLO_BYTES]):
+        if has_avoidable_costly_share(hello := stream.peek_bytes()[:_MAX_HELLO_BYTES]):
             if (now := time.monotonic()) < self._next_costly_time:
                 return self._p256_context.get_current()
             self._next_costly_time = now + _COSTLY_INTERVAL_SECONDS
-        return self._context.get_current()
+        return (
+            self._ticketless_context if _NO_TICKET_NAME in hello else self._context
+        ).get_current()
 
-    def _create_context(self, curve_name: str | None = None) -> ssl.SSLContext:
+    def _create_context(
+        self, curve_name: str | None = None, ticket_count: int = 1
+    ) -> ssl.SSLContext:
         context = ssl.SSLContext(ssl.PROTOCOL_TLS_SERVER)
         context.load_cert_chain(self._files.certificate_path, self._files.key_path)
         # Many embedded TLS stacks have no TLS 1.3.
         context.minimum_version = ssl.TLSVersion.TLSv1_2
         context.options |= ssl.OP_NO_RENEGOTIATION
-        # Only TLS 1.2 gets tickets. In TLS 1.3, one costs more than a resumption saves.
-        context.num_tickets = 0
+        context.num_tickets = ticket_count
         disable_chain_building(context)
         prefer_aes_128(context)
         set_ticket_key(context, self._applied_key)
