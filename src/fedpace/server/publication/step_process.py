@@ -18,7 +18,7 @@ from fedpace.runtime.child_process import ChildExitedError, ChildProcess, serve_
 _Result = TypeVar("_Result")
 
 # A node with fewer updates per step has an idle loop, and saves the child's memory.
-_MINIMUM_UPDATE_COUNT = 1000
+_MINIMUM_UPDATE_COUNT = 200
 # Each call copies the policy's state, about 110 bytes per value, in both directions.
 _MAX_MODEL_SIZE = 250_000
 _TIMEOUT_SECONDS = 5.0
