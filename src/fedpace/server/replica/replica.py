@@ -45,12 +45,14 @@ from fedpace.server.replica.ledger_copies import LedgerCopies
 RETRY_SECONDS = 0.2
 _APPLY_TIMEOUT_SECONDS = 5.0
 # With one, a request would wait for the rest of an operation's round trip and then for its own.
-# With more, batches would not grow on a busy node. Between sites that wait is idle time.
+# With more, batches would not grow on a busy node. Between sites that wait is idle time, and so it
+# is where the interval alone makes batches large: on a node with many uploads or many peers.
 _MAX_CONCURRENT_OPERATIONS, _MAX_DISTANT_OPERATIONS = 2, 6
 _DISTANT_OPERATION_SECONDS = 0.03
 # An operation costs three nodes and etcd about 6 ms of CPU time, whatever its size. So a node with
 # this many uploads per second waits this long between two.
 _BUSY_NODE_RATE, _BUSY_INTERVAL_SECONDS = 800.0, 0.03
+_EMBEDDED_BUSY_INTERVAL_SECONDS = 0.015  # There it costs about 1 ms.
 # A node that has had no answer from the ledger for the interval asks, and after the timeout counts
 # as cut off. The timeout is longer than an election.
 _PROBE_INTERVAL_SECONDS, _PROBE_TIMEOUT_SECONDS = 0.5, 2.0
@@ -110,7 +112,8 @@ class Replica:
         self._commit_results: dict[bytes, list[int | None]] = {}
         self._changed, self._answered = asyncio.Event(), asyncio.Event()
         self._latency_floor = LatencyFloor()
-        self._load_interval = LoadInterval(_BUSY_INTERVAL_SECONDS, _BUSY_NODE_RATE)
+        busy_seconds = _EMBEDDED_BUSY_INTERVAL_SECONDS if is_embedded else _BUSY_INTERVAL_SECONDS
+        self._load_interval = LoadInterval(busy_seconds, _BUSY_NODE_RATE)
         self._operations = self._create_batcher(is_delegated=False)
         # Separate, so that a failed delegate delays no barrier.
         self._delegated_operations = self._create_batcher(is_delegated=True)
@@ -332,8 +335,9 @@ class Replica:
         if self._answer_count != answer_count and not self.is_embedded:
             self._latency_floor.add_duration((now := time.monotonic()) - start_time, now)
             is_distant = self._latency_floor.exceeds(_DISTANT_OPERATION_SECONDS)
+            is_paced = self._compute_interval_seconds() >= _BUSY_INTERVAL_SECONDS
             self._operations.max_concurrent_batches = (
-                _MAX_DISTANT_OPERATIONS if is_distant else _MAX_CONCURRENT_OPERATIONS
+                _MAX_DISTANT_OPERATIONS if is_distant or is_paced else _MAX_CONCURRENT_OPERATIONS
             )
 
     async def _run_operation(self, batch: list[_Operation], *, is_delegated: bool) -> None:
