@@ -45,8 +45,7 @@ from fedpace.server.replica.ledger_copies import LedgerCopies
 RETRY_SECONDS = 0.2
 _APPLY_TIMEOUT_SECONDS = 5.0
 # With one, a request would wait for the rest of an operation's round trip and then for its own.
-# With more, batches would not grow on a busy node. Between sites that wait is idle time, and so it
-# is where the interval alone makes batches large: on a node with many uploads or many peers.
+# With more, batches would not grow on a busy node. Between sites that wait is idle time.
 _MAX_CONCURRENT_OPERATIONS, _MAX_DISTANT_OPERATIONS = 2, 6
 _DISTANT_OPERATION_SECONDS = 0.03
 # An operation costs three nodes and etcd about 6 ms of CPU time, whatever its size. So a node with
@@ -335,9 +334,8 @@ class Replica:
         if self._answer_count != answer_count and not self.is_embedded:
             self._latency_floor.add_duration((now := time.monotonic()) - start_time, now)
             is_distant = self._latency_floor.exceeds(_DISTANT_OPERATION_SECONDS)
-            is_paced = self._compute_interval_seconds() >= _BUSY_INTERVAL_SECONDS
             self._operations.max_concurrent_batches = (
-                _MAX_DISTANT_OPERATIONS if is_distant or is_paced else _MAX_CONCURRENT_OPERATIONS
+                _MAX_DISTANT_OPERATIONS if is_distant else _MAX_CONCURRENT_OPERATIONS
             )
 
     async def _run_operation(self, batch: list[_Operation], *, is_delegated: bool) -> None:
