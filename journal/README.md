@@ -11,6 +11,7 @@ Each file records one design decision: the problem, every option with its number
 - [Unseen problems at scale](unseen-problems.md)
 - [Where fleet time goes](where-fleet-time-goes.md)
 - [Uploads between distant sites](sites.md)
+- [Status while a node is silent](prompt-status.md)
 - [A second model](second-model.md)
 - [A threshold for each served version](thresholds.md)
 - [Adding, removing, replacing and restarting nodes](membership-commands.md)

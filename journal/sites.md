@@ -29,6 +29,26 @@ The writer sends the record only after its own fsync, and only to a holder in an
 
 Three later pairs ran the sources with and without these changes side by side, at 42 to 50% steal time. All six had medians of 4 to 6 s, so they show nothing.
 
+## Split votes
+
+In one run of `sites.distant`, the leader's loss stopped acknowledgements for 3.8 s. The two other members' WALs showed that each had voted for itself in three terms in a row. A split needs their timeouts to end within one one-way delay and an fsync of each other, which is about a quarter of the range of 400 ms. Each round then draws from the same range again.
+
+| Option | Verdict |
+|---|---|
+| A different election timeout for each member | A member refuses votes until its own timeout, so the slowest would set the pace |
+| A longer timeout | Fewer splits, but every failover is longer |
+| Force one member's campaign with a Raft message of our own | It needs polling, and cannot tell a split from a vote in flight |
+| **The candidate with the lower ID pauses for 0.35 s when it refuses the other's request** | Built: `log/etcd/split_votes.py`. Only etcd's log shows that moment, so the node now reads its info lines |
+
+Plain members behind proxies with an 80 ms round trip. The leader was paused 300 times for each source, side by side on one shared core. The time is that until a member named a new leader:
+
+| Source | Median, s | Over 1.2 s | Over 1.7 s | Over 2.7 s | Longest, s |
+|---|---|---|---|---|---|
+| Before | 0.75 | 61 | 19 | 3 | 3.4 |
+| With the pause | 0.74 | 40 | 4 | 0 | 2.3 |
+
+Acknowledgements resume about 0.7 s after that. The first split remains, so the limit of 3 s is still a matter of probability: one of the 300 would have reached it, against five before.
+
 ## Not solved
 
 - **The target is met narrowly, and only on idle cores.** On four, three runs of `4b92fa0f` had medians of 242, 241 and 223 ms, without any change to this path. On three cores that a test suite also used, at 1 to 4% steal time, the final source had medians of 279, 250 and 286 ms. The source before these changes had 393 between them. A delegated commit took 250 ms there, of which the leader's own append took 102.

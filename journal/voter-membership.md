@@ -255,7 +255,7 @@ allows one, unless `--provisional-count` says more.
 | Evidence | Removal after | Why |
 |---|---|---|
 | The host refuses connections | 5 s | A restarted member rejoins empty anyway, so the removal costs nothing |
-| Neither voter gets an answer | 10 s, and 5.5 s for [the streams](#a-removal-stalled-the-ledger) | A voter that was only cut off can no longer stand in when a second one fails. The plan's 5 s would pay that for every short partition |
+| Neither voter gets an answer | 15 s | A voter that was only cut off can no longer stand in when a second one fails. The plan's 5 s would pay that for every short partition |
 | The same, while no spare could take the vote | 5 minutes | See [below](#a-silent-voter-without-a-successor) |
 | A voter shuts down beside an absent one | 2 s | It could not restart otherwise. A shutdown of all nodes at once removes nobody |
 | It answers, but does not vote | 45 s, for a successor only | It does not block a cold start |
@@ -310,9 +310,25 @@ silent member fill the socket after about 15 s, and that write then blocks for u
 |---|---|
 | Remove at another time | The buffer's size and the load decide when it fills |
 | Set `TCP_USER_TIMEOUT` on etcd's listener | Needs `pidfd_getfd`, which containers forbid. Not tried |
-| Let the follower lead, wait 5.5 s, then remove | Chosen. Longest gaps of eight removals: 0.2 to 0.4 s six times, 1.4 s and 3.1 s with 64 KiB; at most 0.5 s with Linux's defaults, at which loopback had not stalled before either |
+| Let the follower lead, wait 5.5 s, then remove | Chosen first. Longest gaps of eight removals: 0.2 to 0.4 s six times, 1.4 s and 3.1 s with 64 KiB. `sites.distant` later stalled for 10.4 s with it |
+| **Request the silent member's streams in its place, and close them** | Built: `log/etcd/streams.py` |
 
-A voter that shuts down skips the wait.
+**The wait had two errors.** A write blocks for 10 s, not 5, presumably because the TLS alert that closes the connection
+then blocks too. And the wait only chose another time, at which either member's buffer could be filling. The failed run
+was first blamed on four commits since the scenario's last pass, but its source passed the next run, and the stall needs none of them.
+etcd keeps only the newest request for a stream, and replaces it without the transport's lock. So a blocked write now delays the
+removal instead of the commits. Every removal does this, also that of a rejoin or a shutdown, which had no protection.
+
+One run per cell, with a paused follower and send buffers of 8 KiB, which fill after about 3 s. Each is the longest time without a commit, in seconds:
+
+| The removal begins after | 3 s | 6 s | 9 s | 12 s |
+|---|---|---|---|---|
+| Without any protection | 10.1 | 7.6 | 5.1 | 2.0 |
+| With the wait, and 2 s for the checks after it | 1.1 | 1.0 | 6.1 | 5.9 |
+| With closed streams | 0.2 | 0.3 | 0.2 | 0.2 |
+
+The price is a dependency on etcd's peer protocol. If a later release refuses the request, the removal goes on without it, and
+`test_pair_commits_during_the_removal_of_a_member_whose_stream_is_full` fails.
 
 ### Results
 

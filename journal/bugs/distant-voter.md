@@ -37,7 +37,7 @@ An independent tester (a model), storage, then measured 82 to 118 s at 300 to 36
 | With the first change | 81, 115 and 55 s |
 | With both | 46, 55 and 50 s |
 
-A rejoin that hangs is now cancelled 30 s after its last stage, not its start. Status and metrics take 3.5 s while a node is silent. The test is `test_slow_rejoin_is_not_repeated_while_it_makes_progress`, and for status `test_status_awaits_a_distant_node`.
+A rejoin that hangs is now cancelled 30 s after its last stage, not its start. Status and metrics took 3.5 s while a node was silent, [until heartbeats shortened that](../prompt-status.md). The test is `test_slow_rejoin_is_not_repeated_while_it_makes_progress`, and for status `test_status_awaits_a_distant_node`.
 
 ## Cost
 
