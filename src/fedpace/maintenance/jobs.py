@@ -1,6 +1,7 @@
 """Runs a node's background storage jobs. A job that fails reports its cause and retries."""
 
 import asyncio
+import time
 from collections.abc import Awaitable, Callable
 
 import structlog
@@ -29,6 +30,8 @@ _MAX_RETRY_SECONDS = dict.fromkeys(
     ("archive", "archive_gaps", "archive_erasure", "archive_scrub", "archive_recheck"), 30.0
 )
 _DEFAULT_MAX_RETRY_SECONDS = 2.0
+# Waking the process costs more than an idle job's step, so the jobs wake together at this interval.
+_TICK_SECONDS = 0.25
 
 
 async def run_maintenance(store: ExtentStore, ledger: LedgerView) -> None:
@@ -68,13 +71,22 @@ async def run_maintenance(store: ExtentStore, ledger: LedgerView) -> None:
         "retention": update_retention,
         "pruning": prune_history,
     }
+    start_time = time.monotonic()
     async with asyncio.TaskGroup() as group:
         for name, run_step in jobs.items():
-            group.create_task(_repeat_job(name, run_step, store.status.errors))
+            group.create_task(_repeat_job(name, run_step, store.status.errors, start_time))
+
+
+def align_delay(delay_seconds: float, elapsed_seconds: float) -> float:
+    """Return the delay until the nearest tick. A delay of up to half a tick stays as it is."""
+    if delay_seconds <= _TICK_SECONDS / 2:
+        return delay_seconds
+    tick_count = round((elapsed_seconds + delay_seconds) / _TICK_SECONDS)
+    return tick_count * _TICK_SECONDS - elapsed_seconds
 
 
 async def _repeat_job(
-    name: str, run_step: Callable[[], Awaitable[float]], errors: dict[str, str]
+    name: str, run_step: Callable[[], Awaitable[float]], errors: dict[str, str], start_time: float
 ) -> None:
     """`run_step` returns the seconds until it should run again."""
     retry_seconds = _MINIMUM_RETRY_SECONDS
@@ -90,7 +102,7 @@ async def _repeat_job(
         else:
             errors.pop(name, None)
             retry_seconds = _MINIMUM_RETRY_SECONDS
-        await asyncio.sleep(delay_seconds)
+        await asyncio.sleep(align_delay(delay_seconds, time.monotonic() - start_time))
 
 
 async def close_payload_files(store: ExtentStore, ledger: LedgerView) -> None:
