@@ -47,7 +47,7 @@ Plain members behind proxies with an 80 ms round trip. The leader was paused 300
 | Before | 0.75 | 61 | 19 | 3 | 3.4 |
 | With the pause | 0.74 | 40 | 4 | 0 | 2.3 |
 
-Acknowledgements resume about 0.7 s after that. The first split remains, so the limit of 3 s is still a matter of probability: one of the 300 would have reached it, against five before.
+Acknowledgements resume about 0.7 s after that. The first split remains, so the limit of 3 s is still a matter of probability: one of the 300 would have reached it, against four before.
 
 ## Not solved
 
