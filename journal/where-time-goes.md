@@ -78,3 +78,8 @@ Each column is one run, and further runs are in parentheses. A share is that of 
 | The start of nodes without a vote | 21 took 115 to 132 s to load that state, of which 40 s were the voters' start. A voter takes 17 to 22 s |
 | A burst of 60,000, leader killed | 39 s and 2.3 GB, so time is linear. Other check-ins had a p99 of 7.8 s |
 | A burst of 15,000 at 20 to 250 kbit/s, leader killed | p99 9.9 s beyond the transfer |
+
+## Further questions
+
+5. Did the changes that followed this table move its rows? The same machines.
+6. They changed check-ins, sums, handshakes and membership. Do the guarantees still hold in three sites 80 ms apart, where machines lose unsynced writes? Six nodes and a recorder.
