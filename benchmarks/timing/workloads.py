@@ -68,7 +68,7 @@ class PopulationCheckIns:
 
 @dataclass(frozen=True)
 class LatenciesByNode:
-    """Also records each operation as `OPERATION@NODE_INDEX`, under second 0, and downloads."""
+    """Also records each operation by node, as in `check_in@0`, and the downloads."""
 
     workload: Workload
 
