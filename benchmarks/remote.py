@@ -50,6 +50,9 @@ def generate_load(
         float | None,
         Option(min=0, max=1, help="Send check-ins at --rate, and run this share of their jobs."),
     ] = None,
+    resumes_session: Annotated[
+        bool, Option("--resume", help="With --job-fraction: resume TLS 1.2 sessions.")
+    ] = False,
 ) -> None:
     """Send this machine's share of the cycles. Rate and concurrency are totals over machines."""
     workload: Workload = Cycles(
@@ -58,7 +61,9 @@ def generate_load(
     if job_fraction is not None:
         if rate is None:
             raise BadParameter("--job-fraction needs --rate")
-        workload = PopulationCheckIns(duration_seconds, device_count, rate, job_fraction)
+        workload = PopulationCheckIns(
+            duration_seconds, device_count, rate, job_fraction, resumes_session
+        )
     plan = LoadPlan(
         directory,
         LatenciesByNode(workload),

@@ -21,8 +21,7 @@ from fedpace.cli.main import main as run_command_line
 BUCKETS_PER_OCTAVE = 8
 # By name, the path below `fedpace`. A name that continues another after a slash is part of it.
 _REQUEST_SPANS = {
-    "check_in": "server.workers.check_ins:CheckInBatcher.handle_check_in",
-    "check_in/batch": "server.workers.check_ins:CheckInBatcher._send_batch",
+    "check_in": "server.workers.check_ins:CheckInEndpoint.handle_check_in",
     "download": "server.workers.download_cache:DownloadCache.handle_download",
     "download/fetch": "server.workers.download_cache:DownloadCache._fetch_entry",
     "upload": "server.ingest.uploads:Ingest.handle_upload",

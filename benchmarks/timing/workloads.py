@@ -1,6 +1,7 @@
 """Workloads for several machines: a population's check-ins, and latencies by node."""
 
 import asyncio
+import ssl
 from dataclasses import dataclass
 
 from benchmarks.load.results import CheckFailedError
@@ -20,13 +21,15 @@ _WARM_UP_SECONDS, _ATTEMPT_TIMEOUT_SECONDS = 3.0, 10.0
 class PopulationCheckIns:
     """Poisson check-ins on new connections, with one attempt each.
 
-    `job_fraction` of the devices that are told to train download and upload at once.
+    `job_fraction` of the devices that are told to train download and upload at once. With
+    `resumes_session`, each has a TLS 1.2 ticket of its node, as the reference firmware does.
     """
 
     duration_seconds: float
     device_count: int
     rate: float
     job_fraction: float
+    resumes_session: bool
 
     async def run(self, session: LoadSession, share: Share) -> None:
         indexes = generate_device_indexes(share.get_devices(self.device_count), share.generator)
@@ -35,12 +38,19 @@ class PopulationCheckIns:
         payloads = generate_payloads(first.length // 4, share.generator, encoding_name)
         session.makes_retries, session.timeout_seconds = False, _ATTEMPT_TIMEOUT_SECONDS
         trained_indexes: set[int] = set()
+        tickets: dict[int, ssl.SSLSession | None] = {}  # By node.
 
         async def check_in(index: int, start_seconds: float) -> None:
             device = session.create_device(index)
             device.connections = []
+            if self.resumes_session:
+                session.enable_resumption(device)
+                device.resumption.session = tickets.get(device.node_index)
             try:
                 reply = await session.check_in(device, is_compact=True)
+                if device.resumption:
+                    tickets[device.node_index] = device.resumption.session
+                    session.result.add_count("resumed_count", device.resumption.was_resumed)
                 session.record_latency("cycle", start_seconds)
                 session.result.add_count(f"{reply.action}_count")
                 is_drawn = session.random.random() < self.job_fraction
