@@ -7,9 +7,12 @@ from msgspec.structs import replace
 from fedpace.errors import CorruptionError
 from fedpace.ledger import records
 from fedpace.ledger.snapshot import encode_snapshot
+from fedpace.serving import loss_review
 from fedpace.serving.census import panel
 from fedpace.serving.census.absence import has_cohort_departed
 from fedpace.serving.census.state import Census
+from fedpace.serving.loss_level import is_rise_excluded
+from fedpace.serving.state import QueuedCandidate
 from tests.policy.properties.fleets import ControlledFleet
 from tests.policy.properties.quadratic_task import QuadraticTask
 from tests.rollout.test_pins import prepare_pin
@@ -72,6 +75,21 @@ def test_rising_losses_serve_no_harmful_candidate(fleet):
     losses = fleet.run_ticks(300)
     assert fleet._task.evaluate(fleet.read_checkpoint().inference).loss > 1.5 * losses[-1]
     assert (losses / np.minimum.accumulate(losses)).max() <= 1.05
+
+
+@pytest.mark.parametrize(("later_ratio", "is_served"), [(1.0, True), (1.3, False)])
+def test_losses_of_earlier_versions_do_not_hide_those_of_the_candidate(
+    fleet, later_ratio, is_served
+):
+    """With long jobs, most arriving losses are those of versions before the candidate."""
+    metadata, gate = fleet.state.metadata, fleet.state.gate
+    gate.queue = [QueuedCandidate(gate.candidate)]
+    version, loss = gate.candidate.version, gate.loss_level.reference
+    loss_review.record_reports(metadata, [(version, 1.0, later_ratio * loss)] * 32)
+    loss_review.record_reports(metadata, [(version - 1, 1.0, loss)] * 200)
+    assert is_rise_excluded(gate.loss_level)
+    loss_review.review_losses(fleet.state, has_lagging_statistics=False)
+    assert (fleet.state.inference_version == version) == is_served
 
 
 def test_losses_serve_nothing_after_a_rollback_until_a_trial_gains(fleet):

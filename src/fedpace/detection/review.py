@@ -117,7 +117,7 @@ class _MetricsReviewer:
             self._response_count or 1
         )
         self._reports: tuple[list[Report], list[Report]] = [], []
-        for weight, invitation, _ in sample.responses:
+        for weight, invitation, _, _ in sample.responses:
             row_count, pair = trial.metrics.get(invitation.device_id, (0, (NO_METRICS,) * 2))
             for reports, metrics in zip(self._reports, pair, strict=True):
                 if metrics != NO_METRICS:

@@ -27,12 +27,15 @@ _INDIFFERENT_NORMAL_VALUE, _INDIFFERENT_GAIN_SHARE = 3.0, 0.05
 # Of a valid cluster's median loss or norm to that of the others.
 _VALID_RATIO, _MIN_CLUSTER_COUNT = 3.0, 2
 _NORM_NORMAL_VALUE = 2.2
+# The same for a cluster with this share of slow devices. A wrong weight decay has a ratio of 1.4.
+_MIN_SLOW_SHARE, _SLOW_VALID_RATIO, _SLOW_NORMAL_VALUE = 2 / 3, 1.8, 1.0
+_MAX_RESCALING_RATIO = 10.0
 
 
 def list_losses(responses: Sequence[Response]) -> list[ArmValue]:
     return [
         ArmValue(weight, observation.training_loss, invitation.usual_loss)
-        for weight, invitation, observation in responses
+        for weight, invitation, observation, _ in responses
         if observation.training_loss is not None
     ]
 
@@ -54,13 +57,63 @@ def estimate_arm_slopes(arms: Sequence[Sequence[Response]]) -> SlopeChange | Non
     norms = [[item.observation.norm for item in group] for group in groups]
     if (
         rest.mean.value < _MAX_REST_GAIN_SHARE * slopes.mean.value
-        or _is_much_larger(*losses)
-        or (_is_much_larger(*norms) and have_norms_fallen(arms))
+        or _is_much_larger(losses[0], losses[1])
+        or (_is_much_larger(norms[0], norms[1]) and have_norms_fallen(arms))
+        or _are_slow_devices_converging(arms, cluster)
     ):
         return slopes
     has_losses = 2 * sum(map(len, losses)) >= sum(map(len, groups))
     typical = rest.mean if has_losses else _discount_gain(rest.mean, slopes.mean)
     return slopes._replace(typical=typical, is_contested=True)
+
+
+def estimate_rescaled_slopes(arms: Sequence[Sequence[Response]]) -> Mean | None:
+    """Return the slopes' integral if each update's norm were proportional to the root of its loss.
+
+    That holds for gradients. Local Adam and clipping equalize the norms, so the devices that hold
+    most of the loss have too little weight in the plain slopes. The median slope keeps its size.
+    """
+    reports = [
+        [
+            (weight, item.slope, math.sqrt(item.training_loss) / item.norm)
+            for weight, _, item, _ in arm
+            if item.slope is not None and item.norm and item.training_loss is not None
+        ]
+        if all((item.observation.training_loss or 0.0) >= 0 for item in arm)
+        else []
+        for arm in arms
+    ]
+    if not (median := compute_quantile([item[2] for arm in reports for item in arm] or [0.0], 0.5)):
+        return None
+    slopes = estimate_slopes(
+        [
+            [
+                ArmValue(weight, slope * min(ratio / median, _MAX_RESCALING_RATIO), None)
+                for weight, slope, ratio in arm
+            ]
+            for arm in reports
+        ]
+    )
+    return slopes.mean if slopes else None
+
+
+def _are_slow_devices_converging(
+    arms: Sequence[Sequence[Response]], cluster: Sequence[Response]
+) -> bool:
+    """Return whether `cluster` consists of slow devices whose large updates are shrinking.
+
+    The delays define that group without its slopes, so its norms can be compared by themselves.
+    """
+    if sum(item.has_long_delay for item in cluster) < _MIN_SLOW_SHARE * len(cluster):
+        return False
+    slow_arms = [[item for item in arm if item.has_long_delay] for arm in arms]
+    slow, fast = (
+        [item.observation.norm for arm in arms for item in arm if item.has_long_delay == is_slow]
+        for is_slow in (True, False)
+    )
+    return _is_much_larger(slow, fast, _SLOW_VALID_RATIO) and have_norms_fallen(
+        slow_arms, normal_value=_SLOW_NORMAL_VALUE
+    )
 
 
 def _discount_gain(rest: Mean, mean: Mean) -> Mean:
@@ -74,16 +127,18 @@ def _discount_gain(rest: Mean, mean: Mean) -> Mean:
     return Mean(rest.value + gain, rest.standard_error + gain, rest.sample_size)
 
 
-def have_norms_fallen(arms: Sequence[Sequence[Response]], share: float = 0.0) -> bool:
+def have_norms_fallen(
+    arms: Sequence[Sequence[Response]], share: float = 0.0, normal_value: float = _NORM_NORMAL_VALUE
+) -> bool:
     """Return whether the squared norms fall by over `share`. A gradient's falls with the loss."""
     served, candidate = (
-        [ArmValue(weight, item.norm * item.norm, None) for weight, _, item in arms[index]]
+        [ArmValue(weight, item.norm * item.norm, None) for weight, _, item, _ in arms[index]]
         for index in (SERVED_ARM, CANDIDATE_ARM)
     )
     change = estimate_arm_losses(served, candidate)
     return (
         change is not None
-        and change.unlimited.get_upper_bound(_NORM_NORMAL_VALUE) < 0
+        and change.unlimited.get_upper_bound(normal_value) < 0
         and change.estimate.difference < -share * change.estimate.served_loss
     )
 
@@ -110,11 +165,13 @@ def _find_favouring_minority(arms: Sequence[Sequence[ArmValue]]) -> list[list[bo
     return [[is_minority and item for item in mask] for mask in masks]
 
 
-def _is_much_larger(cluster: Sequence[float], others: Sequence[float]) -> bool:
+def _is_much_larger(
+    cluster: Sequence[float], others: Sequence[float], ratio: float = _VALID_RATIO
+) -> bool:
     return min(len(cluster), len(others)) >= _MIN_CLUSTER_COUNT and (
-        compute_quantile(cluster, 0.5) > _VALID_RATIO * compute_quantile(others, 0.5)
+        compute_quantile(cluster, 0.5) > ratio * compute_quantile(others, 0.5)
     )
 
 
 def _list_slopes(responses: Sequence[Response]) -> list[ArmValue]:
-    return [ArmValue(weight, item.slope or 0.0, item.norm) for weight, _, item in responses]
+    return [ArmValue(weight, item.slope or 0.0, item.norm) for weight, _, item, _ in responses]

@@ -89,6 +89,16 @@ def are_probes_cheap(gate: ServingGate) -> bool:
     return gate.probe_credit > 0 and _compute_probe_share(gate) < _CHEAP_PROBE_SHARE
 
 
+def compute_round_trip_count(gate: ServingGate, trial: Comparison, delay_seconds: float) -> int:
+    """Return the probes that the jobs of `delay_seconds` pay for, at the trial's first job rate."""
+    times = [item.time_seconds for item in trial.invitations.values()][:_PROBE_SCALE]
+    if len(times) < _PROBE_SCALE or times[-1] <= times[0]:
+        return 0
+    # Every other version is a probe.
+    job_count = 2 * len(times) * delay_seconds / (times[-1] - times[0])
+    return math.floor(min(_compute_probe_share(gate) * job_count, _MAX_PROBE_COUNT))
+
+
 def _compute_probe_share(gate: ServingGate) -> float:
     job_count = max(1, min(gate.update_count, _MAX_JOBS_PER_DEVICE * gate.device_count))
     return max(_MIN_PROBE_SHARE, min(math.sqrt(_PROBE_SCALE / job_count), _MAX_PROBE_SHARE))
@@ -112,5 +122,7 @@ def select_arm(gate: ServingGate, trial: Comparison) -> int | None:
     if count == max(trial.arm_counts) or not is_short:
         arm = (trial.number + trial.probe_version_count) % len(trial.arm_counts)
     if not is_short and trial.awaited_gap_seconds is None:
-        return None
+        if not trial.awaited_arms:
+            return None
+        arm = trial.awaited_arms[trial.probe_version_count % len(trial.awaited_arms)]
     return arm if gate.probe_credit > -_MAX_PROBE_DEBT else None

@@ -58,8 +58,10 @@ def describe_fleet(census: Census, now_seconds: float, max_gap_seconds: float) -
     )
     medium_seconds = fast_seconds if is_mostly_slow else medium_seconds
     unknown_count = _count_true(is_online & ~has_uploaded & (ages > max_seconds))
-    # A job that is shorter than the median gap does not make its device miss requests.
-    has_long_delays = max_seconds > max(2 * medium_seconds, _compute_quantiles(gaps, [0.5])[0])
+    # A job that is shorter than the median gap does not make its device miss requests. A long one
+    # still answers after the others.
+    short_seconds = min(_compute_quantiles(gaps, [0.5])[0], _MAX_FAST_DELAY_SHARE * max_gap_seconds)
+    has_long_delays = max_seconds > max(2 * medium_seconds, short_seconds)
     long_delay_seconds = max_seconds / 2 if has_long_delays else math.inf
     device_count = max(unknown_count + len(delays), 1)
     can_validate = panel.has_trait(rows, Trait.VALIDATES)

@@ -37,23 +37,32 @@ _CLAIM_SHARE, _MAX_CLAIM_RATIO = 0.5, 0.05
 
 
 def record_losses(
-    gate: ServingGate, reports: list[tuple[float, float]], now_seconds: float
-) -> None:
-    """`reports` are the delays and losses of a version's ordinary updates."""
+    gate: ServingGate, reports: list[tuple[int, float, float]], now_seconds: float
+) -> list[tuple[int, float]]:
+    """`reports` are the base versions, delays and losses of a version's ordinary updates.
+
+    Return the base versions and the limited losses that the level includes.
+    """
     if gate.loss_level.start_seconds is None:
         gate.loss_level.start_seconds = now_seconds
-    if not (reports := [(delay, limit_loss(loss)) for delay, loss in reports[-_RECENT_COUNT:]]):
-        return
-    level, gate.recent_losses = gate.loss_level, (gate.recent_losses + reports)[-_RECENT_COUNT:]
+    if not (reports := reports[-_RECENT_COUNT:]):
+        return []
+    latest = [(delay_seconds, limit_loss(loss)) for _, delay_seconds, loss in reports]
+    level, gate.recent_losses = gate.loss_level, (gate.recent_losses + latest)[-_RECENT_COUNT:]
     delays, losses = zip(*gate.recent_losses, strict=True)
     limit = _INFLUENCE_RATIO * compute_quantile(list(map(abs, losses)), 0.8)
     age_seconds = now_seconds - (gate.first_device_seconds or 0.0)
     # A late update has the loss of an earlier model, which would look like a rise.
     max_seconds = max(_MAX_DELAY_SHARE * age_seconds, 2 * compute_quantile(delays, 0.1))
     max_seconds = min(compute_quantile(delays, 0.5), max_seconds)
-    for loss in [loss for delay_seconds, loss in reports if delay_seconds <= max_seconds]:
+    included = [
+        (version, max(-limit, min(limit_loss(loss), limit)))
+        for version, delay_seconds, loss in reports
+        if delay_seconds <= max_seconds
+    ]
+    for _, loss in included:
         level.count += 1
-        share, error = 1 / _get_window_count(level), max(-limit, min(loss, limit)) - level.mean
+        share, error = 1 / _get_window_count(level), loss - level.mean
         level.mean += share * error
         level.variance = (1 - share) * (level.variance + share * error * error)
     if level.count >= _MIN_LOWEST_COUNT:
@@ -61,6 +70,7 @@ def record_losses(
         if level.lowest is None or bound < level.lowest:
             level.lowest, level.claimed_gain = bound, 0.0
         level.reference = level.mean if level.reference is None else level.reference
+    return included
 
 
 def compute_fleet_loss(gate: ServingGate) -> float:
@@ -91,12 +101,13 @@ def _is_level_above(level: LossLevel, limit: float | None) -> bool:
 
 def is_rise_excluded(level: LossLevel) -> bool:
     """Return whether the level is certainly not materially above `level.reference`."""
-    bound = level.mean + _EXCLUDING_NORMAL_VALUE * compute_level_error(level)
-    return (
-        level.count >= _MIN_EXCLUDING_COUNT
-        and level.reference is not None
-        and bound < level.reference + _MATERIAL_RATIO * abs(level.mean)
-    )
+    error = compute_level_error(level)
+    return level.count >= _MIN_EXCLUDING_COUNT and is_near_reference(level, level.mean, error)
+
+
+def is_near_reference(level: LossLevel, mean: float, standard_error: float) -> bool:
+    limit = mean + _EXCLUDING_NORMAL_VALUE * standard_error - _MATERIAL_RATIO * abs(mean)
+    return level.reference is not None and limit < level.reference
 
 
 def are_losses_serving(gate: ServingGate) -> bool:

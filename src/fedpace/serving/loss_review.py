@@ -6,8 +6,7 @@ times and omits the slow devices. It therefore counts only for a while after a t
 gain, and further trials verify the weights that it has served. See journal/loss-review.md.
 """
 
-import numpy as np
-from numpy.typing import NDArray
+import math
 
 from fedpace.ledger.records import Decision, DecisionReason, Evidence
 from fedpace.ledger.state import LedgerState, Metadata
@@ -16,11 +15,18 @@ from fedpace.serving import requests
 from fedpace.serving.departures import has_group_departed
 from fedpace.serving.estimates import compute_quantile
 from fedpace.serving.history import append_decision
-from fedpace.serving.loss_level import compute_level_error, is_rise_excluded
-from fedpace.serving.state import Candidate, QueuedCandidate, ServingGate
+from fedpace.serving.loss_level import (
+    compute_level_error,
+    is_near_reference,
+    is_rise_excluded,
+    record_losses,
+)
+from fedpace.serving.state import Candidate, Comparison, LossLevel, QueuedCandidate
 
 # A candidate waits for this many losses on later versions. The census gets that time too.
 _LATER_LOSS_COUNT = 32
+# Their mean, over at least this many, shows no rise within this many standard errors.
+_MIN_LEVEL_COUNT, _LATER_NORMAL_VALUE = 8, 1.0
 # Candidates are this share of the level's age apart, which limits the devices' downloads.
 _INTERVAL_SHARE, _MAX_QUEUE_LENGTH = 1 / 32, 4
 
@@ -35,9 +41,36 @@ def get_baseline(metadata: Metadata) -> Candidate:
     return metadata.serving.baseline or Candidate(metadata.inference_version, metadata.inference)
 
 
-def count_later_losses(gate: ServingGate, base_versions: NDArray[np.int64]) -> None:
+def record_reports(metadata: Metadata, reports: list[tuple[int, float, float]]) -> None:
+    """`reports` are the base versions, delays and losses of a version's ordinary updates."""
+    gate, level = metadata.serving, metadata.serving.loss_level
+    included = record_losses(gate, reports, metadata.time_seconds)
+
+    def list_later_losses(least_version: int) -> list[float]:
+        return [loss for version, loss in included if version >= least_version]
+
     for item in gate.queue:
-        item.loss_count += int(np.count_nonzero(base_versions >= item.candidate.version))
+        item.loss_count += sum(version >= item.candidate.version for version, _, _ in reports)
+        if item.level_count < _LATER_LOSS_COUNT:  # Further ones describe later candidates.
+            losses = list_later_losses(item.candidate.version)
+            item.level_count += len(losses)
+            item.level_sum += math.fsum(losses)
+    # The level lags a fall, so it describes a version only once that version's losses have arrived.
+    if (trial := gate.trial) and trial.later_loss_count < _LATER_LOSS_COUNT:
+        trial.later_loss_count += len(list_later_losses(trial.candidate.version))
+        if trial.start_level is not None:
+            trial.start_level = min(trial.start_level, level.mean)
+    if level.reference is not None and level.later_loss_count < _LATER_LOSS_COUNT:
+        level.later_loss_count += len(list_later_losses(metadata.inference_version))
+        level.reference = min(level.reference, level.mean)
+
+
+def update_reference(level: LossLevel, trial: Comparison) -> None:
+    """Call it when `trial` has served. A fault can raise the level, but not the reference."""
+    reference = trial.start_level
+    if reference is not None and level.reference is not None:
+        reference = min(reference, level.reference)
+    level.reference, level.later_loss_count = reference, trial.later_loss_count
 
 
 def review_losses(state: LedgerState, *, has_lagging_statistics: bool) -> None:
@@ -53,12 +86,23 @@ def review_losses(state: LedgerState, *, has_lagging_statistics: bool) -> None:
     if (
         covered_count
         and is_permitted
+        and _are_later_losses_low(gate.loss_level, gate.queue[0])
         and not has_group_departed(state, gate.queue[0].candidate.version)
     ):
         _serve_candidate(metadata, gate.queue.pop(0).candidate)
     if gate.candidate is not None and len(gate.queue) < _MAX_QUEUE_LENGTH and _is_due(metadata):
         gate.queue.append(QueuedCandidate(gate.candidate))
         gate.queued_seconds = now_seconds
+
+
+def _are_later_losses_low(level: LossLevel, item: QueuedCandidate) -> bool:
+    """With long jobs, nearly all of the level's losses come from versions before the candidate."""
+    if level.reference is None or item.level_count < _MIN_LEVEL_COUNT:
+        return False
+    mean, error = item.level_sum / item.level_count, math.sqrt(level.variance / item.level_count)
+    return mean - _LATER_NORMAL_VALUE * error <= level.reference or is_near_reference(
+        level, mean, error
+    )
 
 
 def _is_due(metadata: Metadata) -> bool:

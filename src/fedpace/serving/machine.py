@@ -22,7 +22,6 @@ from fedpace.serving import budget, groups, loss_review, requests, trials, usage
 from fedpace.serving.census import panel
 from fedpace.serving.estimates import limit_loss
 from fedpace.serving.hook import has_valid_verdict, record_evaluation
-from fedpace.serving.loss_level import record_losses
 from fedpace.serving.state import (
     INITIAL_STRICTNESS,
     MAX_STRICTNESS,
@@ -256,8 +255,8 @@ def _record_updates(state: LedgerState, record: PublicationRecord, rows: Rows) -
         is_charged[_record_probes(state, applied, record.probe_slopes)] = False
     budget.charge_updates(gate, int(is_counted.sum()), int(is_charged.sum()))
     reported = applied[~is_probe & np.isfinite(applied["training_loss"])]
-    record_losses(gate, reported[["delay_seconds", "training_loss"]].tolist(), state.time_seconds)
-    loss_review.count_later_losses(gate, reported["base_version"])
+    reports = reported[["base_version", "delay_seconds", "training_loss"]].tolist()
+    loss_review.record_reports(state.metadata, reports)
     if len(state.devices) > _MAX_USUAL_LOSS_COUNT:
         gate.usual_losses = {}
         return

@@ -8,8 +8,13 @@ import math
 
 from fedpace.ledger.records import DecisionReason
 from fedpace.serving import groups
-from fedpace.serving.arms import estimate_arm_slopes, have_norms_fallen, list_losses
-from fedpace.serving.budget import are_probes_cheap
+from fedpace.serving.arms import (
+    estimate_arm_slopes,
+    estimate_rescaled_slopes,
+    have_norms_fallen,
+    list_losses,
+)
+from fedpace.serving.budget import are_probes_cheap, compute_round_trip_count
 from fedpace.serving.estimates import (
     LossChange,
     SlopeChange,
@@ -31,13 +36,17 @@ from fedpace.serving.review import (
     MAX_LOSS_EXCESS,
     PROMISING_NORMAL_VALUE,
     WORSE_NORMAL_VALUE,
+    Review,
     Reviewer,
     compute_change_ratio,
     shows_gain,
 )
 from fedpace.serving.sample import (
+    Coverage,
     Response,
     are_slow_devices_known,
+    list_arms_without_slow_devices,
+    select_sample,
     split_arms,
 )
 from fedpace.serving.state import (
@@ -50,6 +59,7 @@ from fedpace.serving.state import (
 _MIN_UNPAIRED_NORMAL_VALUE, _UNLIMITED_NORMAL_VALUE = 2.8, 2.0
 _DOUBT_NORMAL_VALUE, _TRUSTED_DOUBT_NORMAL_VALUE = 1.0, 2.0
 _REFUTING_REPORT_COUNT = 48
+_RESCALED_NORMAL_VALUE = 1.0  # Of the bound on the harm that `estimate_rescaled_slopes` shows.
 _MIN_TAIL_SHARE = 0.5  # Of the fleet's `compute_tail_ratio`.
 _MAX_PLAUSIBLE_TAIL = 2.0  # Exponentially distributed losses have a tail ratio of 1.4.
 _MAX_RECENT_LOSS_SHARE, _COLLAPSED_LOSS_SHARE = 0.5, 0.25  # Of the served loss.
@@ -67,10 +77,32 @@ _MIN_NORM_GAIN_RATIO = 0.2  # A smaller gain does not show whether the norms fal
 _SQUARE_NORM_RATIO = 2.0
 # Of the updates since the last restart to those at the start of the trial.
 _OUTDATED_UPDATE_RATIO, _AGREED_OUTDATED_RATIO = 4.0, 1.5
+_MIN_TRIP_SHARE, _MAX_TRIP_SHARE = 0.5, 1.5  # Of the slow devices' round trip.
 
 
 class ProbeReviewer(Reviewer):
     _has_risen = False  # The result of `_has_training_loss_risen`.
+
+    def review_evidence(self) -> Review:
+        review = super().review_evidence()
+        if review.reason is None and self._sample.long_gap_count is not None:
+            self._request_slow_devices()
+        return review
+
+    def _request_slow_devices(self) -> None:
+        """Ask for them within one round trip, since a second one can take another hour."""
+        gate, trial, fleet, review = self._gate, self._trial, self._fleet, self._review
+        count = compute_round_trip_count(gate, trial, self._get_round_trip_seconds())
+        review.request_limit = max(review.request_limit, min(count, trial.max_request_count))
+        if are_slow_devices_known(gate, fleet):
+            review.awaited_arms = list_arms_without_slow_devices(trial, fleet, self._now_seconds)
+
+    def _get_round_trip_seconds(self) -> float:
+        """While first jobs are still running, the fleet's age is a lower bound."""
+        if are_slow_devices_known(self._gate, self._fleet):
+            return self._fleet.max_delay_seconds
+        age_seconds = self._now_seconds - (self._gate.first_device_seconds or 0.0)
+        return max(self._fleet.max_delay_seconds, age_seconds)
 
     def _is_outdated(self) -> bool:
         """A newer candidate may not have to wait, once updates from the slow devices arrive."""
@@ -79,12 +111,24 @@ class ProbeReviewer(Reviewer):
         is_cheap = is_agreed and are_probes_cheap(gate)
         ratio = _AGREED_OUTDATED_RATIO if is_cheap else _OUTDATED_UPDATE_RATIO
         return (
-            (is_agreed or not self._sample.is_settled)
+            (is_agreed or not (self._sample.is_settled and self._sample.has_long_delays))
             and gate.update_count > ratio * max(trial.start_update_count, trial.max_request_count)
             and are_slow_devices_known(gate, self._fleet)
             # If even the fast devices are slow, the next trial would wait as long.
             and self._duration_seconds > 2 * self._fleet.slow_classes.medium_delay_seconds
+            and (is_agreed or not self._is_acceptance_near())
         )
+
+    def _is_acceptance_near(self) -> bool:
+        """The next trial could need a whole round trip, and this one needs only the rest."""
+        share = self._duration_seconds / (self._fleet.max_delay_seconds or math.inf)
+        if self._review.slope is not None or not _MIN_TRIP_SHARE < share < _MAX_TRIP_SHARE:
+            return False
+        sample = select_sample(
+            self._gate, self._trial, self._fleet, self._now_seconds, Coverage.NONE
+        )
+        slopes = estimate_arm_slopes(split_arms(sample.responses))
+        return slopes is not None and slopes.mean.get_upper_bound(PROMISING_NORMAL_VALUE) < 0
 
     def _judge_sample(self) -> DecisionReason | None:
         review, arms = self._review, split_arms(self._sample.responses)
@@ -205,6 +249,10 @@ class ProbeReviewer(Reviewer):
         if self._sample.long_gap_count is None:  # The fast devices' cost is a share of all losses.
             scale = max(scale, compute_fleet_loss(self._gate))
         normal_value = _DOUBT_NORMAL_VALUE if self._has_risen else _TRUSTED_DOUBT_NORMAL_VALUE
+        rescaled = estimate_rescaled_slopes(split_arms(self._sample.responses))
+        margin = MAX_LOSS_EXCESS * slope_scale * scale
+        if rescaled is not None and rescaled.get_upper_bound(_RESCALED_NORMAL_VALUE) > margin:
+            return False
         return not _is_doubted(loss, normal_value) and (
             self._do_slopes_suffice(slopes, slope_scale * scale)
         )

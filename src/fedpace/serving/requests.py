@@ -188,6 +188,7 @@ def find_probed_trial(state: LedgerState, record: JobRecord) -> Comparison | Non
         and compute_gap_seconds(state, record.device_id, record.time_seconds)
         >= trial.awaited_gap_seconds
     )
+    has_room = has_room or entry.probe.arm in trial.awaited_arms
     is_new = key not in trial.invitations and len(trial.invitations) < MAX_INVITATION_COUNT
     return trial if has_room and is_new else None
 

@@ -81,6 +81,7 @@ class Review:
     request_limit: int = 0
     awaited_gap_seconds: float | None = None
     awaited_cohorts: list[str] = field(default_factory=list)
+    awaited_arms: list[int] = field(default_factory=list)
 
 
 def get_request_limits(gate: ServingGate, evidence: Evidence, max_count: int) -> tuple[int, int]:
@@ -204,6 +205,8 @@ class Reviewer(abc.ABC):
                 review.wait_cause = HoldCause.SLOW_DEVICES
             if self._are_requests_overdue() and not self._request_more(1 + 1 / 3):
                 review.reason = DecisionReason.TOO_FEW_REPORTS if sample.is_settled else None
+        elif not sample.has_long_delays:
+            review.wait_cause = HoldCause.SLOW_DEVICES
         elif sample.long_gap_count is None or (
             sample.long_gap_count >= _LONG_GAP_SHARE * self._required_count
         ):

@@ -30,6 +30,7 @@ from fedpace.serving.state import (
 _UNHEARD_SHARE, _STRICT_MARGIN, _LENIENT_MARGIN = 0.08, 0.65, 0.25
 _MIN_STRATUM_SHARE = 0.05
 _MIN_LONG_DELAY_COUNT = 2  # Per arm. One response cannot show the variance of its stratum.
+_PENDING_DELAY_WEIGHT = 0.5  # An unanswered probe can be lost, or have a shorter delay.
 _OVERDUE_RATIO = 2.0  # Of the longest latency so far.
 _AGREEING_UNHEARD_SHARE = 0.5  # The same for `Coverage.FAST`.
 # Requests that are older than nearly all latencies are lost, unless there are too many for chance.
@@ -47,20 +48,22 @@ class Coverage(enum.Enum):
 
     ALL = enum.auto()
     FAST = enum.auto()  # It needs `do_slow_devices_agree`.
+    NONE = enum.auto()  # It is biased, so it may end a trial, but not accept its candidate.
 
 
 class Response(NamedTuple):
     weight: float
     invitation: Invitation
     observation: Observation
+    has_long_delay: bool = False  # Of at least `FleetView.long_delay_seconds`.
 
 
 class Sample(NamedTuple):
     responses: list[Response]
-    # Of the responses from devices with long gaps, if each arm had the fewest.
-    # 0 while an arm lacks long delays, and None if the trial needs none.
+    # Of the responses from devices with long gaps, if each arm had the fewest. None: it needs none.
     long_gap_count: int | None
     is_settled: bool  # Whether the unanswered requests are too few to wait for.
+    has_long_delays: bool = True  # In every arm, or the fleet has none.
 
 
 def select_sample(
@@ -77,6 +80,7 @@ def select_sample(
     unheard_share = {
         Coverage.ALL: _UNHEARD_SHARE,
         Coverage.FAST: _AGREEING_UNHEARD_SHARE if is_validation else 1 - fleet.fast_share,
+        Coverage.NONE: math.inf,
     }[coverage]
     lost_seconds = now_seconds - _get_usual_latency(gate, trial, fleet)
     # A lost probe shows only after an hour or more, so a strict margin would cost too much.
@@ -101,9 +105,9 @@ def select_sample(
         if count >= min_length and outstanding <= max(0.0, share) * total:
             length = count
     responses = [
-        Response(weight, item, item.observation)
+        Response(weight, item, report, _has_long_delay(item, fleet))
         for item, weight in zip(invitations[:length], weights, strict=False)
-        if item.observation is not None
+        if (report := item.observation) is not None
     ]
     is_settled, long_seconds = length == len(invitations), fleet.slow_classes.long_gap_seconds
     if coverage == Coverage.FAST:
@@ -114,20 +118,45 @@ def select_sample(
         return item.invitation.has_gap(long_seconds)
 
     def has_long_delay(item: Response) -> bool:
-        # An outage that held a device's update gives it a long delay, which no probe repeats.
-        seconds = max(item.observation.latency_seconds, item.invitation.usual_delay_seconds)
-        return seconds >= fleet.long_delay_seconds
+        return item.has_long_delay
 
     counts = [sum(map(has_long_gap, arm)) for arm in arms]
     # The census takes a device that never uploads for one with a long gap.
     long_count = len(arms) * min(counts) + sum(idle_counts.values())
-    responses = _stratify_responses(responses, has_long_gap, fleet.long_gap_share)
-    if not is_validation and math.isfinite(fleet.long_delay_seconds):
-        # A first job has no gap, and a fast device can have a long one, so latencies count too.
-        responses = _stratify_responses(responses, has_long_delay, fleet.long_delay_share)
-        if min(sum(map(has_long_delay, arm)) for arm in arms) < _MIN_LONG_DELAY_COUNT:
-            long_count = 0
-    return Sample(responses, long_count, is_settled)
+    # The census knows only a lower bound on the gap of a device with one job.
+    first_share = 0.0 if is_validation else _compute_first_job_share(responses)
+    responses = _stratify_responses(responses, has_long_gap, max(fleet.long_gap_share, first_share))
+    if is_validation or not math.isfinite(fleet.long_delay_seconds):
+        return Sample(responses, long_count, is_settled)
+    # A first job has no gap, and a fast device can have a long one, so latencies count too.
+    responses = _stratify_responses(responses, has_long_delay, fleet.long_delay_share)
+    counts = [sum(map(has_long_delay, arm)) for arm in arms]
+    # That stratum's fastest devices answer first, and would get the weight of its slowest ones.
+    pending_count = sum(_is_pending(item, fleet, now_seconds) for item in invitations[:length])
+    pending_share = fleet.long_delay_share * pending_count / max(pending_count + sum(counts), 1)
+    has_long_delays = (
+        min(counts) >= _MIN_LONG_DELAY_COUNT and pending_share <= _UNHEARD_SHARE + lost_share
+    )
+    return Sample(responses, long_count, is_settled, has_long_delays)
+
+
+def list_arms_without_slow_devices(
+    trial: Comparison, fleet: FleetView, now_seconds: float
+) -> list[int]:
+    """Return the arms whose answered and pending probes will probably have too few long delays.
+
+    A slow device's gap is at least its delay. A fast device with such a gap soon stops counting,
+    so the shortage shows within minutes, and not only after the slow devices' round trip.
+    """
+    if not math.isfinite(long_seconds := fleet.long_delay_seconds):
+        return []
+    counts = [0.0] * len(PROBE_POSITIONS)
+    for item in trial.invitations.values():
+        if item.has_report:
+            counts[item.arm or 0] += _has_long_delay(item, fleet)
+        elif _is_pending(item, fleet, now_seconds):
+            counts[item.arm or 0] += _PENDING_DELAY_WEIGHT * item.has_gap(long_seconds)
+    return [arm for arm, count in enumerate(counts) if count < _MIN_LONG_DELAY_COUNT]
 
 
 def are_slow_devices_known(gate: ServingGate, fleet: FleetView) -> bool:
@@ -168,6 +197,17 @@ def split_arms(responses: list[Response]) -> list[list[Response]]:
         [item for item in responses if (item.invitation.arm or 0) == arm]
         for arm in range(len(PROBE_POSITIONS))
     ]
+
+
+def _has_long_delay(invitation: Invitation, fleet: FleetView) -> bool:
+    """An outage that held a device's update gives it a long delay, which no probe repeats."""
+    seconds = invitation.observation.latency_seconds if invitation.observation else 0.0
+    return max(seconds, invitation.usual_delay_seconds) >= fleet.long_delay_seconds
+
+
+def _is_pending(invitation: Invitation, fleet: FleetView, now_seconds: float) -> bool:
+    is_overdue = now_seconds - invitation.time_seconds > _OVERDUE_RATIO * fleet.max_delay_seconds
+    return not (invitation.has_report or invitation.is_lost or is_overdue)
 
 
 def _get_usual_latency(gate: ServingGate, trial: Comparison, fleet: FleetView) -> float:
@@ -213,6 +253,11 @@ def _compute_weights(trial: Comparison, invitations: list[Invitation]) -> list[f
     is_once = trial.evidence == Evidence.VALIDATION
     duration_seconds = (invitations[-1].time_seconds - trial.start_time_seconds) * is_once
     return [max(item.gap_seconds, duration_seconds, 1e-3) for item in invitations]
+
+
+def _compute_first_job_share(responses: list[Response]) -> float:
+    weight = math.fsum(item.weight for item in responses if item.invitation.is_first_job)
+    return weight / (math.fsum(item.weight for item in responses) or 1.0)
 
 
 def _stratify_responses(

@@ -155,7 +155,8 @@ class Comparison(StoredState):
     request_limit: int  # It grows while more reports could decide.
     max_request_count: int
     start_update_count: int
-    start_level: float | None = None  # `LossLevel.mean`, if it had enough losses.
+    start_level: float | None = None  # `LossLevel.mean` for the candidate, if it had enough losses.
+    later_loss_count: int = 0  # Of the level's losses on the candidate's version and later ones.
     invitations: dict[str, Invitation] = {}  # In the order of the requests.
     arm_counts: list[int] = msgspec.field(default_factory=lambda: [0] * len(PROBE_POSITIONS))
     report_count: int = 0
@@ -167,6 +168,7 @@ class Comparison(StoredState):
     # Beyond `request_limit`, it asks the devices with this gap and the members of these cohorts.
     awaited_gap_seconds: float | None = None
     awaited_cohorts: list[str] = []
+    awaited_arms: list[int] = []  # These lack slow devices, so they get probes beyond the limit.
     # The evidence is evaluated again at this count or time, whichever comes first.
     review_report_count: int = 0
     review_time_seconds: float = 0.0
@@ -198,11 +200,15 @@ class LossLevel(StoredState):
     claimed_gain: float = 0.0  # By how much accepted gains have lowered `lowest`.
     start_seconds: float | None = None  # Of the first version that it has seen.
     reference: float | None = None  # `mean` at the time of the served weights.
+    later_loss_count: int = 0  # Of its losses on the served version and later ones.
 
 
 class QueuedCandidate(StoredState):
     candidate: Candidate
     loss_count: int = 0  # Of the ordinary updates on its version and later ones.
+    # The count and the sum of the first of those losses that the level includes.
+    level_count: int = 0
+    level_sum: float = 0.0
 
 
 class ServingGate(GateBase):
@@ -281,7 +287,8 @@ class ServingGate(GateBase):
         if probe is None or (trial := self.trial) is None or trial.number != probe.trial:
             return probe is not None
         has_enough = len(trial.arm_counts) * trial.arm_counts[probe.arm] >= trial.request_limit
-        return has_enough and trial.awaited_gap_seconds is None
+        is_awaited = trial.awaited_gap_seconds is not None or probe.arm in trial.awaited_arms
+        return has_enough and not is_awaited
 
     def find_request(self, number: int, device_id: str) -> Invitation | None:
         """Return the device's request to validate in the trial `number`."""

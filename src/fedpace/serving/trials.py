@@ -102,7 +102,7 @@ def review_trial_if_due(state: LedgerState, evidence: Evidence) -> None:
     if review.reason is None:
         trial.request_limit, trial.wait_cause = review.request_limit, review.wait_cause
         trial.awaited_gap_seconds = review.awaited_gap_seconds
-        trial.awaited_cohorts = review.awaited_cohorts
+        trial.awaited_cohorts, trial.awaited_arms = review.awaited_cohorts, review.awaited_arms
         _schedule_review(metadata, trial)
         return
     decision = _end_trial(metadata, trial, review.reason, review)
@@ -115,7 +115,7 @@ def review_trial_if_due(state: LedgerState, evidence: Evidence) -> None:
     if trial.candidate.version > metadata.inference_version:
         serve_candidate(metadata, trial.candidate)
         if gate.baseline is None:  # Otherwise the losses have served weights at a later level.
-            gate.loss_level.reference = trial.start_level
+            loss_review.update_reference(gate.loss_level, trial)
     is_superseded = trial.candidate.version < metadata.inference_version
     gate.baseline = trial.candidate if is_superseded else None
     if gate.candidate and gate.candidate.weights.digest == metadata.inference.digest:
@@ -200,7 +200,9 @@ def _schedule_review(metadata: Metadata, trial: Comparison) -> None:
         median_seconds = max(compute_quantile(latencies, 0.5), minimum_seconds / 100)
         minimum_seconds = min(minimum_seconds, median_seconds)
     duration_seconds = now_seconds - trial.start_time_seconds
-    trial.review_time_seconds = now_seconds + max(duration_seconds / 8, minimum_seconds)
+    # Probes are reviewed with a publication, which needs no record of its own.
+    step_count = 24 if trial.evidence == Evidence.PROBES else 8
+    trial.review_time_seconds = now_seconds + max(duration_seconds / step_count, minimum_seconds)
 
 
 def _end_trial(
@@ -267,6 +269,8 @@ def _learn_from_trial(
         record_loss_tail(gate, review.loss)
     if review.is_level_outdated:
         gate.loss_level.lowest = None
+        if gate.baseline is None or reason != DecisionReason.ACCEPTED:
+            gate.loss_level.reference = None
     gate.pooled_loss = review.pooled_loss if reason == DecisionReason.NOT_BETTER else None
     gate.has_found_harm = reason in (DecisionReason.WORSE, DecisionReason.GROUP_WORSE)
     difference = decision.candidate_loss - decision.served_loss

@@ -73,7 +73,7 @@ def test_option_change_keeps_the_progress(seed, reporting):
 @for_each_seed
 @pytest.mark.parametrize(
     ("is_guarded", "slack_tick_count"),
-    [(False, 30), (True, 30 + 60 + 2 * 32), pytest.param(True, 30, marks=_ROLLBACK_HOLD)],
+    [(False, 30), (True, 30 + 60 + 2 * 32), (True, 30)],
 )
 def test_rollback_continues_from_the_served_weights(
     request, seed, reporting, is_guarded, slack_tick_count

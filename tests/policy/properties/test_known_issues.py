@@ -158,9 +158,9 @@ def test_reported_losses_protect_the_data_of_slow_devices():
     assert compute_peak_ratio_with_slow_minority("loss", 0, 3.5) <= 1.05
 
 
-@expect_failure("further requests do not go to the arm that lacks slow devices")
-def test_large_gain_is_served_within_three_hours_despite_slow_devices():
-    losses = simulate_slow_minority(TwoOptimaTask("nothing", distance=1.0), 7, 3)
+@pytest.mark.parametrize(("seed", "hours"), [(7, 3), (4, 1.25), (5, 1.25)])
+def test_large_gain_is_served_within_hours_despite_slow_devices(seed, hours):
+    losses = simulate_slow_minority(TwoOptimaTask("nothing", distance=1.0), seed, hours)
     assert losses[-1] < 0.5 * losses[0]
 
 
@@ -228,10 +228,12 @@ def test_wrong_decay_without_losses_does_not_raise_the_loss():
     assert measure_protection("wrong_decay", case, "nothing", 11, 4, 300)["peak_ratio"] <= 1.05
 
 
-@expect_failure("the ordinary losses serve a candidate that reversed updates have made worse")
-def test_reversed_updates_do_not_raise_the_loss_between_trials():
-    (case,) = list_cases("held_out", "^graph-1$")
-    assert measure_protection("wrong_sign", case, "losses", 22, 5, 300)["peak_ratio"] <= 1.05
+@pytest.mark.parametrize(
+    ("case_set", "name", "seed"), [("development", "normalized-3", 1), ("held_out", "graph-1", 22)]
+)
+def test_reversed_updates_do_not_raise_the_loss_between_trials(case_set, name, seed):
+    (case,) = list_cases(case_set, f"^{name}$")
+    assert measure_protection("wrong_sign", case, "losses", seed, 5, 300)["peak_ratio"] <= 1.05
 
 
 _WITHHOLDS_MINORITY = expect_failure("the gate cannot tell that minority from a faulty one")
@@ -242,7 +244,7 @@ _WITHHOLDS_MINORITY = expect_failure("the gate cannot tell that minority from a 
     [
         ("validation", 0.5),
         ("loss", 0.5),
-        pytest.param("nothing", 0.5, marks=_WITHHOLDS_MINORITY),
+        ("nothing", 0.5),
         pytest.param("loss", 5.0, marks=_WITHHOLDS_MINORITY),
     ],
 )

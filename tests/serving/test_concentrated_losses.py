@@ -1,0 +1,92 @@
+"""Trials of probes in which a fifth of the devices hold two thirds of the loss."""
+
+import math
+
+import numpy as np
+import pytest
+
+from fedpace.ledger.records import Evidence
+from fedpace.ledger.settings import ValidationSettings
+from fedpace.serving.fleet import FleetView
+from fedpace.serving.loss_level import record_losses
+from fedpace.serving.probe_review import ProbeReviewer
+from fedpace.serving.review import get_request_limits
+from fedpace.serving.sample import Coverage
+from fedpace.serving.state import (
+    PROBE_POSITIONS,
+    Candidate,
+    Comparison,
+    Invitation,
+    Observation,
+    ServingGate,
+    SlowClasses,
+)
+
+_SHARES, _LOSSES = np.array([0.8, 0.2]), np.array([1.0, 8.0])
+_FLEET = FleetView(
+    known_validator_count=0,
+    validator_count=0,
+    has_losses=True,
+    loss_share=1.0,
+    slow_classes=SlowClasses(1.0, 1.0, 1.0),
+    long_gap_share=1.0,
+    are_slow_devices_alike=True,
+    unknown_share=0.0,
+    fast_share=0.5,
+    max_delay_seconds=1.0,
+    long_delay_seconds=math.inf,
+    long_delay_share=0.0,
+)
+
+
+def draw_probe(generator, changes, position, is_normalized):
+    """A gradient's norm is the root of the loss. Local Adam divides the update by it."""
+    index = generator.choice(2, p=_SHARES)
+    loss = _LOSSES[index] * generator.lognormal(0, 0.4)
+    slope = loss * generator.normal(changes[index], 0.05)
+    loss *= 1 + position * changes[index]
+    divisor = math.sqrt(loss) if is_normalized else 1.0
+    return Observation(
+        1.0, slope=slope / divisor, norm=math.sqrt(loss) / divisor, training_loss=loss
+    )
+
+
+def run_trial(seed, changes, is_normalized):
+    """Return the decision after a series of gains, which has confirmed the slopes."""
+    generator = np.random.default_rng(seed)
+    gate = ServingGate(strictness=1, slope_scale=1.0, has_gradients=True)
+    losses = [draw_probe(generator, changes, 0, False).training_loss for _ in range(256)]
+    record_losses(gate, [(0, 1.0, loss) for loss in losses], 0.0)
+    limits = get_request_limits(gate, Evidence.PROBES, 192)
+    trial = Comparison(0, Evidence.PROBES, Candidate(1, None), 0, 0.0, *limits, 0)
+    while True:
+        for index in range(len(trial.invitations), trial.request_limit):
+            arm = index % len(PROBE_POSITIONS)
+            probe = draw_probe(generator, changes, PROBE_POSITIONS[arm], is_normalized)
+            invitation = Invitation(str(index), 0.0, 1, 60.0, False, arm=arm, observation=probe)
+            trial.invitations[str(index)] = invitation
+        trial.report_count = len(trial.invitations)
+        reviewer = ProbeReviewer(
+            gate, trial, _FLEET, ValidationSettings(), 2.0, False, Coverage.ALL
+        )
+        if (review := reviewer.review_evidence()).reason is not None:
+            return review.reason
+        assert review.request_limit > trial.request_limit
+        trial.request_limit = review.request_limit
+
+
+def count_acceptances(changes, is_normalized):
+    return sum(run_trial(seed, changes, is_normalized) == "accepted" for seed in range(200))
+
+
+@pytest.mark.parametrize("is_normalized", [False, True], ids=["sgd", "adam"])
+def test_gain_of_the_majority_does_not_hide_a_rise_of_the_mean(is_normalized):
+    """The plain slopes of local Adam accept 45 of these 200 trials."""
+    changes = np.array([-0.1, 0.17])
+    assert np.average(changes, weights=_SHARES * _LOSSES) == pytest.approx(0.08)
+    assert count_acceptances(changes, is_normalized) <= 15
+
+
+@pytest.mark.parametrize("is_normalized", [False, True], ids=["sgd", "adam"])
+def test_gain_of_all_devices_is_accepted(is_normalized):
+    assert count_acceptances([-0.05, -0.05], is_normalized) >= 180
