@@ -67,6 +67,33 @@ def test_smaller_gain_of_the_others_counts_only_if_losses_can_refute_it(
     assert (slopes.typical.get_upper_bound(2.0) < 0) == has_gain
 
 
+def create_approaching_arms(cluster_slopes):
+    """A steady error moves the model, so its slope shrinks. It also biases the others' slopes."""
+    arms = create_arms(others_slope=-0.05)
+    for arm, slope in zip(arms, cluster_slopes, strict=True):
+        for item in arm[::5]:
+            item.observation.slope += slope + 0.8
+    return arms
+
+
+@pytest.mark.parametrize(
+    "cluster_slopes",
+    [
+        pytest.param((-0.5, -0.27, -0.22), id="distant_in_one_arm"),
+        pytest.param(
+            (-0.2, -0.2, -0.2),
+            id="distant_in_no_arm",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="valid slopes can be as skewed"
+            ),
+        ),
+    ],
+)
+def test_steady_error_without_losses_shows_no_gain(cluster_slopes):
+    slopes = estimate_arm_slopes(create_approaching_arms(cluster_slopes))
+    assert slopes.typical.get_upper_bound(2.0) >= 0
+
+
 class SignFleet(ProbedFleet):
     """Every job moves the first value up by the same step, also beyond its optimum of 1."""
 

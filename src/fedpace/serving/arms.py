@@ -6,6 +6,7 @@ minority forms one too, but its losses or its updates' norms show what it has to
 """
 
 import math
+import operator
 from collections.abc import Sequence
 
 from fedpace.serving.estimates import (
@@ -21,6 +22,7 @@ from fedpace.serving.state import CANDIDATE_ARM, SERVED_ARM
 
 # That quantile of the distance of two normal values is 0.55 deviations, so the ratio gives 5.
 _PAIR_OFFSETS, _CLOSE_PAIR_SHARE, _CLUSTER_DISTANCE_RATIO = (1, 2, 3, 4), 0.3, 9.0
+_MEMBER_MARGIN_SHARE = 0.45  # Of that distance, for further members of a cluster that it has found.
 _MAX_REST_GAIN_SHARE = 0.7  # If the others have more of the mean's gain, the cluster is harmless.
 # If this bound on the others' gain is below that share of the mean's, they are indifferent.
 _INDIFFERENT_NORMAL_VALUE, _INDIFFERENT_GAIN_SHARE = 3.0, 0.05
@@ -45,10 +47,9 @@ def estimate_arm_slopes(arms: Sequence[Sequence[Response]]) -> SlopeChange | Non
     values = list(map(_list_slopes, arms))
     if (slopes := estimate_slopes(values)) is None or slopes.mean.value >= 0:
         return slopes
-    pairs = [
-        list(zip(arm, mask, strict=True))
-        for arm, mask in zip(arms, _find_favouring_minority(values), strict=True)
-    ]
+    has_losses = 2 * sum(len(list_losses(arm)) for arm in arms) >= sum(map(len, arms))
+    masks = _find_favouring_minority(values, has_losses)
+    pairs = [list(zip(arm, mask, strict=True)) for arm, mask in zip(arms, masks, strict=True)]
     cluster = [item for arm in pairs for item, is_member in arm if is_member]
     others = [[item for item, is_member in arm if not is_member] for arm in pairs]
     rest = estimate_slopes(list(map(_list_slopes, others))) or slopes
@@ -62,7 +63,6 @@ def estimate_arm_slopes(arms: Sequence[Sequence[Response]]) -> SlopeChange | Non
         or _are_slow_devices_converging(arms, cluster)
     ):
         return slopes
-    has_losses = 2 * sum(map(len, losses)) >= sum(map(len, groups))
     typical = rest.mean if has_losses else _discount_gain(rest.mean, slopes.mean)
     return slopes._replace(typical=typical, is_contested=True)
 
@@ -143,7 +143,9 @@ def have_norms_fallen(
     )
 
 
-def _find_favouring_minority(arms: Sequence[Sequence[ArmValue]]) -> list[list[bool]]:
+def _find_favouring_minority(
+    arms: Sequence[Sequence[ArmValue]], has_losses: bool
+) -> list[list[bool]]:
     """Return, for each slope, whether it is far more favourable than most of its arm.
 
     The cosines are compared, because a large norm alone is ordinary. Their spread comes from the
@@ -158,6 +160,13 @@ def _find_favouring_minority(arms: Sequence[Sequence[ArmValue]]) -> list[list[bo
     ]
     margin = _CLUSTER_DISTANCE_RATIO * compute_quantile(distances, _CLOSE_PAIR_SHARE)
     limits = [compute_quantile(values, 0.75) - margin for values in cosines]
+    if not has_losses and any(map(operator.lt, map(min, cosines), limits)):
+        # A cluster's distance shrinks along the line, so the later arms hide its members. The upper
+        # quartile can lie among a minority with other data, so they are compared with the median.
+        limits = [
+            max(limit, compute_quantile(values, 0.5) - _MEMBER_MARGIN_SHARE * margin)
+            for values, limit in zip(cosines, limits, strict=True)
+        ]
     masks = [
         [value < limit for value in values] for values, limit in zip(cosines, limits, strict=True)
     ]
