@@ -52,9 +52,35 @@ These runs came afterwards, with one seed. Other changes of the gate and the pol
 | `benchmarks.validation faults --hours 5`: runs over 1.05, of 120 | 0 | 1, at 1.078 |
 | `benchmarks.outages --faults region`, without validation: the worst of 20 runs | | 1.001 |
 
-The run at 1.078 is `graph-1` with reversed updates. It stays at 1.000 if the losses serve nothing. It is a held-out case, so no rule was changed for it.
+The run at 1.078 is `graph-1` with reversed updates. It stays at 1.000 if the losses serve nothing. [The reference](#the-reference) explains it.
 
 Without reported losses, nothing is served between trials. `convolution-correlated` then still stalls: its slow devices gain at the typical device's expense, as faulty ones would, and candidates that were 22% and 43% better were refused.
+
+## The reference
+
+Three runs rose through the ordinary losses. `graph-1` is a held-out case and was looked at; the rules were chosen without it.
+
+| Run | Peak | Cause |
+|---|---|---|
+| `normalized-3`, reversed updates | 1.105 | The reference was the level at the trial's start, which lagged a steep fall by 17% |
+| `graph-1`, reversed updates | 1.078 | The fault had raised the level by half when a trial began, and its acceptance raised the reference with it |
+| `convolution-all_slow`, no fault | 1.062 | With jobs of 40 minutes, the level consisted of versions before the candidate. Its own 47 losses were 3.5% higher |
+
+Rules were replayed on 70 recorded runs of development cases, also with a trust that never ends. The cost is the mean served loss of the large fleets.
+
+| Rule | Runs above 1.05 | With endless trust | Cost |
+|---|---|---|---|
+| None | 2 | 6 | |
+| The reference follows the level's upper bound down, at 1.5 standard errors or at 1 (31 runs) | 2 or 1 | 2 or 1 | 2.3% or 7.6% |
+| A: it follows the level until the served version has 32 losses | 1 | 1 | 0.14% |
+| B: an acceptance cannot raise it, unless the probes' losses have overruled the level | 2 | 6 | 0 |
+| A and B | 1, and the next peak is 1.022 | 1, and 1.025 instead of 1.037 | 0.14% |
+| A, B, and the candidate's own losses are within a standard error of it | 0 | 0 | 0.05% |
+| A, B, and they are compared with the served version's own losses | 1 | 1 | 0.1% |
+
+The last rule but one was kept. With precise losses it refused the majority's cost of 3% for a gateway cohort's gain, whose class then ended 3% above its test's limit. A candidate therefore also passes if its first 32 losses rule out a rise of 5%.
+
+Still open: behind a gateway with a period of two hours, the losses serve candidates that forget its cohort once the hour's hold has ended. One of three seeds rose by 5.1%, and by 7.0% before these rules.
 
 ## Lag under a drift
 
@@ -98,7 +124,7 @@ Each arm's probes with at least half the census's 95th percentile of delays now 
 | The second probe is awaited only in arms with unanswered requests | That seed served nothing in four hours |
 | The median gap's condition, and a timeout of twice that percentile | Peak 1.00 in 12 runs, and that seed is served at minute 167, as before. Promising, but its run of the tests was incomplete |
 
-The cost, with a large gain and no reported losses: of eight seeds, five were served at the same minute as before and one 16 minutes later. The seed of minute 167 got nothing in 5.5 hours, and the first trial of one of minute 52 was cancelled. Further requests do not go to the arm that lacks slow devices. The benchmarks were not repeated.
+The cost, with a large gain and no reported losses: of eight seeds, five were served at the same minute as before and one 16 minutes later. The seed of minute 167 got nothing in 5.5 hours, and the first trial of one of minute 52 was cancelled. [A later change](probe-samples.md) ended those stalls.
 
 ## Wrong guesses
 
