@@ -49,6 +49,7 @@ Each file records one design decision: the problem, every option with its number
 - [More connections than a node can start](connection-overload.md)
 - [One gate for the served model](serving-gate.md)
 - [Serving on ordinary losses between trials](loss-review.md)
+- [Which probes a trial needs](probe-samples.md)
 - [Performance of release 0.2.0](performance-0.2.0.md)
 - [Protecting any pretrained model](pretrained-models.md)
 - [Protecting the served model when devices do not validate](policy-rate-protection.md)

@@ -30,7 +30,7 @@ Not built: a timeout after which an arm needs no slow device, since that is the 
 
 **The cost is a round trip.** Its first gain moved from minute 48, by way of the harmful model, to minute 114. The first candidate is trained by fast devices alone, and the next trial waits for the slow ones again.
 
-The gaps' strata also inflated the variance there. The census knows only a lower bound on the gap of a device with one job, so 15% of the responses had 38% of the weight. With first jobs at their own share, a trial of seed 0 had an effective size of 240 instead of 123, and the first gain moved from minute 138 to 87.
+The gaps' strata also inflated the variance there. The census knows only a lower bound on the gap of a device with one job, so 15% of the responses had 36% of the weight. With first jobs at their own share, a trial of seed 0 had an effective size of 240 instead of 123, and the first gain moved from minute 138 to 87.
 
 Without losses, that fleet's later candidates with 0.5 to 0.7 times the served loss were refused, because the slow devices formed a suspect cluster. Such a cluster is now valid if the slow devices' norms are 1.8 times the others' and fall along the line. That cleared two of three saved trials. After 3.3 hours, seed 1 served 0.37 of the starting loss instead of 0.62, and seed 0 stayed at 0.47, with candidates at 0.28 to 0.30. These constants were chosen on those trials.
 
@@ -64,4 +64,4 @@ A cluster that stands out in no arm still passes; one of the five saved harmful 
 
 ## Why the goals for the delay are missed
 
-No report shows a slow device's data before its first job ends. A trial accepts once about 88% of the first jobs have ended, which takes 32 minutes in the fleet `independent` and 52 in `mostly_slow`. In `all_slow`, the first update takes 20 minutes and its probes 40 more, and each later candidate waits about 27 minutes for its first losses. Reviews after every 24th of a trial's duration instead of every 8th save up to three minutes. The remaining delay could be cut only by overlapping trials, or by serving before the slow devices have answered.
+No report shows a slow device's data before its first job ends. A trial accepts once about 88% of the first jobs have ended, which took 34 minutes in the fleet `independent` and 54 in `mostly_slow`. In `all_slow`, the first update takes 20 minutes and its probes 40 more, and each later candidate waits about 27 minutes for its first losses. Probes are now reviewed after every 24th of a trial's duration instead of every 8th; that was not measured by itself. The remaining delay could be cut only by overlapping trials, or by serving before the slow devices have answered.
