@@ -37,7 +37,7 @@ The price is that in a large cluster, a node without a vote can need about a sec
 
 That run then failed its limit of 16 s between versions after the publisher's crash, with 17.3 s. A second, beside less of that suite, was ready after 58 s and passed, with 1.5 s.
 
-**The ratio's target is missed.** The last runs without steal time had 67 to 73 ms against 24, a ratio of three, with over four of the five cores busy. The final source had 39 to 44 ms with 12 nodes and no steal time, but 2.1 to 3.4 s with 48 at 9%: that load leaves no spare CPU time. At 17 to 26%, even 12 nodes had a median above 1 s. The longer polls and the rarer garbage collection therefore have no measured gain.
+**The ratio's target was still missed.** The last runs without steal time had 67 to 73 ms against 24, a ratio of three, with over four of the five cores busy. The final source had 39 to 44 ms with 12 nodes and no steal time, but 2.1 to 3.4 s with 48 at 9%: that load leaves no spare CPU time. At 17 to 26%, even 12 nodes had a median above 1 s. The longer polls and the rarer garbage collection therefore have no measured gain.
 
 Later, on four cores that a test suite also saturated, 96 nodes were ready after 85 s and passed the same run, with 14.5 s between versions at most. They carried a tenth of the load. The medians there were 0.6 s with 12 nodes and 2.6 s with 48, which says nothing about the ratio.
 
@@ -46,8 +46,31 @@ Later, on four cores that a test suite also saturated, 96 nodes were ready after
 - **Barriers alone explain the latency.** Removing them freed half a core at idle and nothing under load.
 - **The watch is most of the rest.** Batched reads saved 0.3 cores on the nodes, and cost etcd half of that. They also add a read to each request.
 
+## Records from the voters' memory
+
+Idle, a node without a vote used 10 ms of CPU time per second among 48 nodes, and 14 among 12, so that cost does not grow. Under load, 48 nodes kept 4.3 of the five cores busy, and the latency was queueing for them. A sampling profile of all 45 such nodes gave:
+
+| Cost at 48 nodes and 50 uploads/s | Cores | Grows with |
+|---|---|---|
+| etcd | 1.0 | Nodes times records: each record was a range operation and a JSON object for each node |
+| Applying records, a third of it the census at each version | 0.65 | Nodes times records |
+| The nodes' other threads and the event loop | 0.4 | Both, in part |
+| Serving devices and peers, nearly half of it handshakes | 0.3 | Requests |
+| The nodes' reads of records, their jobs, timers and appends | 1.0 | Mostly nodes |
+| The voters' own processes, and the load generator | 0.35, 0.55 | Requests |
+
+A node without a watch now gets its records from the preferred voter's memory, in one call: `log/etcd/recent_records.py`. The request names etcd's cluster ID, so no node accepts a recovered cluster's records. After a failure or a late answer it reads from etcd for 2 s. By itself, with the profiler on, that took etcd from 1.04 to 0.61 cores, and the median upload from 130 to 51 ms. The 17 maintenance jobs now also wake at shared ticks, which saves about 1 ms of an idle node's 10 per second, within the runs' spread.
+
+The same load on five cores, 15 s per run, the sources in alternation. Other work used the machine's remaining cores. Each cell has the median upload of each run, in ms, and its steal time if over 1%:
+
+| Source | 12 nodes | 48 nodes | etcd's cores at 48 |
+|---|---|---|---|
+| Before, `c03f1da4` | 30, 33, 27 | 132, 1,446 (5%), 353 | 0.9 to 1.1 |
+| Both changes | 19, 17, 19 | 34, 33, 57 (2%) | 0.6 |
+| Also, a token bucket of 12 instead of 4. Not adopted | | 29, 917 (10%), 33 | 0.5 to 0.6 |
+
+**The ratio is 1.8 by the medians of those runs, and 3 in the worst,** so the target is met only while nothing else takes the cores. One run of 96 nodes on `14ac1787` was ready after 39 s, and carried the whole load with a median of 425 ms. It published within 1.2 s of the publisher's crash, and replayed.
+
 ## What remains
 
-A node without a vote used about 48 ms of CPU time per second. Applying the records took 13, mostly the census at each version and for each new device. Requests took 7, of which half is a P-384 handshake. Every node applies every record, so that part grows with the product of nodes and records.
-
-Not tried: serving recent records from the voters' memory over the peer transport. It would save etcd's JSON range reads, an estimated 0.4 cores here, but is a second path on which a node must not accept another cluster's records.
+Every node applies every record, which takes 14 ms per second here, so that total still grows with the product of nodes and records. The voters' own processes now answer the reads, at about 0.06 cores together. That was not measured on separate machines, or beside a saturated publisher.
