@@ -55,8 +55,9 @@ def test_drop_ends_when_the_rate_recovers():
         lambda seconds: 100 * 0.5 ** (seconds / HOUR),
         lambda seconds: 100 if seconds % 900 < 60 else 2,
         lambda seconds: 20 if seconds < 600 else 5,
+        lambda seconds: np.interp(seconds, [3300, 4200], [110, 80]),
     ],
-    ids=["constant", "sparse", "trend", "periodic", "admission_after_a_start"],
+    ids=["constant", "sparse", "trend", "periodic", "admission_after_a_start", "admission_ramp"],
 )
 def test_ordinary_load_has_no_drop(get_rate):
     assert list_drop_times(get_rate) == []

@@ -63,7 +63,9 @@ def _find_drop(totals: list[tuple[float, int]]) -> RateDrop | None:
         # A few windows can vary by less than a Poisson process does.
         poisson_variance = mean / (totals[-1][0] - totals[-1 - length][0])
         deviation = math.sqrt(max(math.fsum(squares) / (len(squares) - 1), poisson_variance))
-        is_low = latest < min(_START_RATIO * mean, mean - _START_SCORE * deviation)
+        # Admission's waits lower the rate by a quarter within 15 minutes, but not in one window.
+        limit = _START_RATIO * min(mean, references[0])
+        is_low = latest < min(limit, mean - _START_SCORE * deviation)
         if is_low and current_rate < _START_RATIO * mean:
             return RateDrop(totals[-1][0], mean, length)
     return None
