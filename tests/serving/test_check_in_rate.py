@@ -42,9 +42,16 @@ def test_drop_starts_within_two_minutes_and_expires_after_half_an_hour(node_coun
     assert times[-1] - times[0] == pytest.approx(2 * TIMEOUT_SECONDS, abs=30)
 
 
+def test_drop_is_found_while_admission_lowers_the_rate():
+    def get_rate(seconds):
+        return np.interp(seconds, [3300, 4200], [11, 8]) * (0.7 if seconds > 4500 else 1)
+
+    assert 4500 < list_drop_times(get_rate)[0] < 4590
+
+
 def test_drop_ends_when_the_rate_recovers():
     times = list_drop_times(lambda seconds: 0 if HOUR < seconds < HOUR + 120 else 10)
-    assert times[0] > HOUR and times[-1] < HOUR + 240
+    assert times[0] > HOUR and times[-1] < HOUR + 300
 
 
 @pytest.mark.parametrize(

@@ -1,8 +1,8 @@
 """Finds a sudden drop in the rate of the fleet's check-ins.
 
 The drop shows within a minute or two that devices have gone offline, but not whether their data is
-distinct. The gate accepts nothing until `absence.py` has had the time to decide that. A trend or a
-periodic load raises the variance of the reference windows, and so is no drop.
+distinct. The gate accepts nothing until `absence.py` has had the time to decide that. A trend is
+too slow for a drop, and a periodic load raises the variance that a drop must exceed.
 """
 
 import math
@@ -12,13 +12,12 @@ from fedpace.serving.census.state import CheckInRate, RateDrop
 
 # Of `report_timeout_seconds`: the least time between totals, and the longest duration of a drop.
 _INTERVAL_RATIO, _DURATION_RATIO = 1 / 60, 2.0
-# In intervals. The latest window is compared with the mean of `_REFERENCE_COUNT` earlier ones of
-# its length, and with the deviation of all earlier ones from that mean.
-_WINDOW_LENGTHS, _REFERENCE_COUNT = (2, 4, 8, 16), 8
-_MAX_TOTAL_COUNT = 1 + (1 + _REFERENCE_COUNT) * _WINDOW_LENGTHS[-1]
+# In intervals: the latest window, the reference just before it, and the history. Admission can
+# lower the rate by a quarter within 15 minutes, which a longer reference would take for a drop.
+_WINDOW_LENGTHS, _REFERENCE_LENGTH, _HISTORY_LENGTH = (2, 4, 8), 8, 144
 # A drop starts below the first share of the reference rate, and ends above the second.
 _START_RATIO, _END_RATIO = 0.85, 0.92
-_START_SCORE = 3.5  # In standard deviations of the reference windows.
+_START_SCORE = 4.0  # In standard errors of the difference between the two rates.
 
 
 def compute_interval_seconds(report_timeout_seconds: float) -> float:
@@ -35,13 +34,15 @@ def record_check_ins(
     interval_seconds = compute_interval_seconds(report_timeout_seconds)
     if rate.totals and time_seconds - rate.totals[-1][0] < interval_seconds:
         return
-    rate.totals = [*rate.totals[1 - _MAX_TOTAL_COUNT :], (time_seconds, rate.total_count)]
+    rate.totals = [*rate.totals[-_HISTORY_LENGTH:], (time_seconds, rate.total_count)]
     if (drop := rate.drop) is None:
         rate.drop = _find_drop(rate.totals)
-    elif (
-        not is_drop_current(rate, time_seconds, report_timeout_seconds)
-        or _list_rates(rate.totals, drop.window_length)[0] >= _END_RATIO * drop.reference_rate
-    ):
+        return
+    # The window grows with the drop, because a short one would end it by chance.
+    length = drop.window_length + sum(seconds > drop.start_seconds for seconds, _ in rate.totals)
+    latest_rate = _list_rates(rate.totals, min(length, _REFERENCE_LENGTH))[0]
+    is_recovered = latest_rate >= _END_RATIO * drop.reference_rate
+    if is_recovered or not is_drop_current(rate, time_seconds, report_timeout_seconds):
         rate.drop = None
 
 
@@ -53,21 +54,21 @@ def is_drop_current(rate: CheckInRate, now_seconds: float, report_timeout_second
 
 def _find_drop(totals: list[tuple[float, int]]) -> RateDrop | None:
     """Admission lowers the rate in steps after a start, so a short history shows nothing."""
-    if len(totals) < _MAX_TOTAL_COUNT:
+    if len(totals) <= _HISTORY_LENGTH:
         return None
     current_rate = _list_rates(totals, _WINDOW_LENGTHS[0])[0]
     for length in _WINDOW_LENGTHS:
-        latest, *references = _list_rates(totals, length)
-        mean = math.fsum(references[:_REFERENCE_COUNT]) / _REFERENCE_COUNT
-        squares = [(item - mean) * (item - mean) for item in references]
-        # A few windows can vary by less than a Poisson process does.
-        poisson_variance = mean / (totals[-1][0] - totals[-1 - length][0])
-        deviation = math.sqrt(max(math.fsum(squares) / (len(squares) - 1), poisson_variance))
-        # Admission's waits lower the rate by a quarter within 15 minutes, but not in one window.
-        limit = _START_RATIO * min(mean, references[0])
-        is_low = latest < min(limit, mean - _START_SCORE * deviation)
-        if is_low and current_rate < _START_RATIO * mean:
-            return RateDrop(totals[-1][0], mean, length)
+        latest_rate, *earlier_rates = _list_rates(totals, length)
+        reference_rate = _list_rates(totals[:-length], _REFERENCE_LENGTH)[0]
+        # Successive differences measure the noise and a periodic load, but not a trend.
+        squares = [(first - second) * (first - second) for first, second in pairwise(earlier_rates)]
+        poisson_variance = reference_rate / (totals[-1][0] - totals[-1 - length][0])
+        variance = max(math.fsum(squares) / (2 * len(squares)), poisson_variance)
+        error = math.sqrt(variance * (1 + length / _REFERENCE_LENGTH))
+        if max(latest_rate, current_rate) < _START_RATIO * reference_rate and (
+            latest_rate < reference_rate - _START_SCORE * error
+        ):
+            return RateDrop(totals[-1][0], reference_rate, length)
     return None
 
 
