@@ -44,9 +44,10 @@ def test_drop_starts_within_two_minutes_and_expires_after_half_an_hour(node_coun
 
 def test_drop_is_found_while_admission_lowers_the_rate():
     def get_rate(seconds):
-        return np.interp(seconds, [3300, 4200], [11, 8]) * (0.7 if seconds > 4500 else 1)
+        return np.interp(seconds, [3300, 4200], [110, 80]) * (0.7 if seconds > 4500 else 1)
 
-    assert 4500 < list_drop_times(get_rate)[0] < 4590
+    times = list_drop_times(get_rate)
+    assert 4500 < times[0] < 4590 and times[-1] > 6200
 
 
 def test_drop_ends_when_the_rate_recovers():

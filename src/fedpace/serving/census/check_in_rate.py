@@ -15,8 +15,9 @@ _INTERVAL_RATIO, _DURATION_RATIO = 1 / 60, 2.0
 # In intervals: the latest window, the reference just before it, and the history. Admission can
 # lower the rate by a quarter within 15 minutes, which a longer reference would take for a drop.
 _WINDOW_LENGTHS, _REFERENCE_LENGTH, _HISTORY_LENGTH = (2, 4, 8), 8, 144
-# A drop starts below the first share of the reference rate, and ends above the second.
-_START_RATIO, _END_RATIO = 0.85, 0.92
+# A drop starts below the first share of the reference rate, is confirmed below the second, and ends
+# above the third.
+_START_RATIO, _CONFIRMATION_RATIO, _END_RATIO = 0.85, 0.86, 0.92
 _START_SCORE = 4.0  # In standard errors of the difference between the two rates.
 
 
@@ -39,9 +40,11 @@ def record_check_ins(
         rate.drop = _find_drop(rate.totals)
         return
     # The window grows with the drop, because a short one would end it by chance.
-    length = drop.window_length + sum(seconds > drop.start_seconds for seconds, _ in rate.totals)
-    latest_rate = _list_rates(rate.totals, min(length, _REFERENCE_LENGTH))[0]
-    is_recovered = latest_rate >= _END_RATIO * drop.reference_rate
+    later_count = sum(seconds > drop.start_seconds for seconds, _ in rate.totals)
+    length = min(drop.window_length + later_count, _REFERENCE_LENGTH)
+    # During a trend, a false drop would never recover, so the first later window must confirm it.
+    ratio = _CONFIRMATION_RATIO if later_count == _REFERENCE_LENGTH else _END_RATIO
+    is_recovered = _list_rates(rate.totals, length)[0] >= ratio * drop.reference_rate
     if is_recovered or not is_drop_current(rate, time_seconds, report_timeout_seconds):
         rate.drop = None
 
