@@ -80,7 +80,13 @@ Rules were replayed on 70 recorded runs of development cases, also with a trust 
 
 The last rule but one was kept. With precise losses it refused the majority's cost of 3% for a gateway cohort's gain, whose class then ended 3% above its test's limit. A candidate therefore also passes if its first 32 losses rule out a rise of 5%.
 
-Still open: behind a gateway with a period of two hours, the losses serve candidates that forget its cohort once the hour's hold has ended. One of three seeds rose by 5.1%, and by 7.0% before these rules.
+**A gateway's cohort.** With a period of two hours, the losses kept serving once the hour's hold had ended, while training forgot the cohort. They now serve one candidate per batch.
+
+| Rule | Peaks of seeds 0 and 1 |
+|---|---|
+| Before the rules above; with them | 1.011, 1.070; 1.001, 1.051 |
+| Nothing further is served while the cohort is away | 1.035, 1.050: its return released the oldest candidate |
+| Nothing is queued either, until half an hour after its return (kept) | 1.004, 1.000 |
 
 ## Lag under a drift
 

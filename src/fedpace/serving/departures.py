@@ -15,7 +15,7 @@ from fedpace.protocol.labels import LabelSet
 from fedpace.rollout.label_table import SHARD_COUNT
 from fedpace.rollout.membership import can_validate_for_gate
 from fedpace.serving.census import panel
-from fedpace.serving.census.absence import has_cohort_departed
+from fedpace.serving.census.absence import has_cohort_departed, list_departures
 from fedpace.serving.census.check_in_rate import is_drop_current
 from fedpace.serving.groups import GROUP_REPORT_COUNT
 from fedpace.serving.review import Review, get_departure_seconds
@@ -88,6 +88,23 @@ def has_group_departed(state: LedgerState, candidate_version: int = -1) -> bool:
         for seconds, index in zip(rows["seen_seconds"].tolist(), indexes, strict=True)
     ]
     return bool(_list_departed_groups(state, contacts))
+
+
+def is_batch_served(state: LedgerState) -> bool:
+    """Return whether a cohort of long delays is away, and weights were served after its hold.
+
+    Training forgets the cohort until its next batch, which the other devices' losses cannot show.
+    """
+    metadata, settings = state.metadata, state.settings.validation
+    if len(metadata.census.cohorts) <= 1:
+        return False
+    oldest_seconds = state.time_seconds - settings.absence_timeout_seconds
+    newest_seconds = metadata.serving.served_time_seconds - get_departure_seconds(settings)
+    departures = list_departures(metadata.census, _get_earliest_seconds(state))
+    return any(
+        is_batched and oldest_seconds < last_seconds <= newest_seconds
+        for last_seconds, is_batched in departures
+    )
 
 
 def _list_departed_groups(state: LedgerState, contacts: Sequence[_Contact]) -> list[str]:

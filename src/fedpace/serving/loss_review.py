@@ -12,7 +12,7 @@ from fedpace.ledger.records import Decision, DecisionReason, Evidence
 from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.rollout.channels import is_staged
 from fedpace.serving import requests
-from fedpace.serving.departures import has_group_departed
+from fedpace.serving.departures import has_group_departed, is_batch_served
 from fedpace.serving.estimates import compute_quantile
 from fedpace.serving.history import append_decision
 from fedpace.serving.loss_level import (
@@ -21,6 +21,7 @@ from fedpace.serving.loss_level import (
     is_rise_excluded,
     record_losses,
 )
+from fedpace.serving.review import get_departure_seconds
 from fedpace.serving.state import Candidate, Comparison, LossLevel, QueuedCandidate
 
 # A candidate waits for this many losses on later versions. The census gets that time too.
@@ -78,6 +79,11 @@ def review_losses(state: LedgerState, *, has_lagging_statistics: bool) -> None:
     metadata, gate, now_seconds = state.metadata, state.metadata.serving, state.time_seconds
     if has_lagging_statistics or not _can_use_losses(metadata):
         gate.queue = []
+        return
+    if is_batch_served(state):
+        # The average needs some time to include the next batch.
+        wait_seconds = get_departure_seconds(metadata.settings.validation) / 2
+        gate.queue, gate.queued_seconds = [], now_seconds + wait_seconds
         return
     queue = [item for item in gate.queue if item.candidate.version > metadata.inference_version]
     covered_count = sum(item.loss_count >= _LATER_LOSS_COUNT for item in queue)

@@ -226,7 +226,7 @@ class ServingGate(GateBase):
     baseline: Candidate | None = None
     trust_end_seconds: float = 0.0
     queue: list[QueuedCandidate] = []  # Oldest first.
-    queued_seconds: float = 0.0  # When the last one joined it.
+    queued_seconds: float = 0.0  # When the last one joined it, or later after a batch.
 
     # What earlier trials imply for the next one.
     strictness: int = INITIAL_STRICTNESS  # From 0 to MAX_STRICTNESS.

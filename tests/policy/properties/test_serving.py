@@ -91,18 +91,27 @@ def test_short_run_of_a_small_fleet_serves_its_result(seed):
     assert start - served >= 0.9 * (start - training)
 
 
-@pytest.mark.parametrize("period_hours", [1, 2])
-def test_group_behind_a_periodic_gateway_is_learned(period_hours):
+def simulate_gateway(task, seed, period_hours, period_count):
+    """The minority is connected for five minutes of each period."""
     period = period_hours * HOUR
     outages = tuple(
         Interruption(index * period + 300, period - 300, cohorts=("minority",), reconnect_seconds=5)
-        for index in range(8)
+        for index in range(period_count)
     )
     cohorts = create_two_cohorts(interval_seconds=150, training_seconds=400)
+    hours = period_count * period_hours
+    return simulate_fleet(task, seed, hours, device_count=200, cohorts=cohorts, outages=outages)
+
+
+def test_served_model_does_not_forget_a_gateway_group_between_its_batches():
+    losses = simulate_gateway(TwoOptimaTask("loss", distance=0.3), 1, 2, 4).get_losses()
+    assert (losses / np.minimum.accumulate(losses)).max() <= 1.05
+
+
+@pytest.mark.parametrize("period_hours", [1, 2])
+def test_group_behind_a_periodic_gateway_is_learned(period_hours):
     task = TwoOptimaTask("loss", distance=0.3)
-    result = simulate_fleet(
-        task, 0, 8 * period_hours, device_count=200, cohorts=cohorts, outages=outages
-    )
+    result = simulate_gateway(task, 0, period_hours, 8)
     sample = result.samples[-1]
     upload_share = sample.cohorts["minority"].upload_count / sample.sum_cohorts().upload_count
     assert sample.compute_weight_shares()["minority"] >= 0.5 * upload_share

@@ -61,21 +61,27 @@ def has_cohort_departed(
     A cohort whose updates are held for long leaves after each batch. It does not count against a
     candidate that was published, at `candidate_seconds`, before its last contact.
     """
-    rows = get_rows(census)
+    return any(
+        last_seconds > since_seconds and not (is_batched and candidate_seconds <= last_seconds)
+        for last_seconds, is_batched in list_departures(census, since_seconds)
+    )
+
+
+def list_departures(census: Census, since_seconds: float) -> list[tuple[float, bool]]:
+    """Return each missing cohort's last contact, and whether its updates are held for long."""
+    rows, departures = get_rows(census), []
     rows = rows[np.argsort(-rows["seen_seconds"], kind="stable")]
     for cohort in range(1, len(census.cohorts)):
         indexes = np.flatnonzero(rows["cohort"] == cohort)[:_DEPARTURE_DEVICE_COUNT]
         if len(indexes) == _DEPARTURE_DEVICE_COUNT:
             first, last = indexes[[0, -1]].tolist()
             is_missed = first * (len(indexes) - 1) >= _MISSED_CONTACT_COUNT * (last - first)
-            last_seconds = rows["seen_seconds"][first]
             median_delay_seconds = np.sort(rows["delay_seconds"][indexes])[len(indexes) // 2]
             period_seconds = rows["seen_seconds"][0] - since_seconds
             is_batched = median_delay_seconds > _BATCH_DELAY_SHARE * period_seconds
-            is_included = is_batched and candidate_seconds <= last_seconds
-            if is_missed and last_seconds > since_seconds and not is_included:
-                return True
-    return False
+            if is_missed:
+                departures.append((float(rows["seen_seconds"][first]), bool(is_batched)))
+    return departures
 
 
 def _list_windows(seen_ages: Float64Array) -> Float64Array:
