@@ -26,3 +26,16 @@ The fault tests found three defects in the first version.
 ## Slow uploads that finish together
 
 Their receipts took a median of 9 s. The queue was not isolated by an experiment. From reading, a complete spooled body waited for memory behind every body that had not started, and each of those held its slot for 0.27 s. Complete bodies now go first, and memory is counted in bytes, so compact uploads need less. With 15,000 uploads at 20 to 250 kbit/s and 300 ms round trips, the median time beyond the transfer fell from 8.8–19 s to 2.4–4.4 s. That includes the handshake, `100 Continue`, and a third of the devices starting again after their node was killed.
+
+## Handshakes sustained the request limit
+
+Eight nodes that were offered 45,000 check-ins/s answered 33,000 at first and 17,000 later, and 227,000 clients timed out. One late version had started the request limit. Held requests start in idle time, and the limit lasts up to 20 s while any are held. Handshakes left no idle time, and each added a held request.
+
+Connections now start 20 ms apart while more than 16 requests of an endpoint are held. One worker on a busy core was offered 1,200 check-ins/s for 15 s, with half a second of injected backpressure; one run each.
+
+| | Answered per second | p99 | Timeouts of 10 s | Median time to a failure |
+|---|---|---|---|---|
+| Before | 470 | 9.9 s | 4,265 | 10.1 s |
+| After | 761 | 1.2 s | 0 | 1.5 s |
+
+**Still open: jobs beyond the links' capacity.** When 20,000 devices per second were told to train on eight nodes that carry 4,200, their transfers filled the links, etcd lost its quorum, and 244 uploads per second were acknowledged. No limit sees the network. A threshold on the uploads' delay would act seconds too late, so this needs a job rate that follows the completed uploads. That was not built.
