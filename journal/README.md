@@ -107,3 +107,4 @@ Each file records one design decision: the problem, every option with its number
 - [Ways in which the served model got worse](open-wrong-answers-gate.md)
 - [Worker processes](worker-processes.md)
 - [The workers' CPU time per cycle](worker-cpu.md)
+- [Where a cycle's CPU time goes](cycle-cpu.md)
