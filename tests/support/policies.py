@@ -1,5 +1,7 @@
 """Policies with the mistakes that a user's own policy may have."""
 
+import time
+
 from fedpace.policy.interface import Pace
 from tests.support.core import MeanPolicy
 
@@ -13,3 +15,14 @@ class ComputedPacePolicy(MeanPolicy):
 
     def get_initial_pace(self):
         return Pace(self._buffer_size, 0, 0.1)
+
+
+class SlowPolicy(MeanPolicy):
+    """Each step takes a second."""
+
+    def get_initial_pace(self):
+        return Pace(1, 0, 0.1)
+
+    def apply_step(self, *arguments):
+        time.sleep(1)
+        return super().apply_step(*arguments)

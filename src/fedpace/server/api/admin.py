@@ -20,6 +20,7 @@ from fedpace.policy.interface import Pace
 from fedpace.policy.resumption import is_resumable_change
 from fedpace.protocol.admin_messages import HistoryPurpose
 from fedpace.rollout.labels import validate_label_record
+from fedpace.server.api.late_steps import is_routine_change, wait_for_late_step
 from fedpace.server.config import validate_member
 from fedpace.server.http.extent_messages import (
     ACCESS_PATTERN,
@@ -62,6 +63,12 @@ async def authorize_administrator(
     return authorize(replica.state.metadata, header, read_only=read_only)
 
 
+async def yield_to_late_step(services: Services, request: Request) -> None:
+    """Delay a routine change, and refuse it if its token was revoked meanwhile."""
+    if await wait_for_late_step(services.replica):
+        await authorize_administrator(services, request)
+
+
 class AdminApi:
     def __init__(self, services: Services) -> None:
         self._services, self._replica = services, services.replica
@@ -93,6 +100,8 @@ class AdminApi:
     async def _commit_record(self, request: Request) -> Response:
         actor = await authorize_administrator(self._services, request)
         record = await request.read_json(_CONTROL_RECORD_TYPE, MAX_RECORD_BYTES)
+        if is_routine_change(self._replica.state, record):
+            await yield_to_late_step(self._services, request)
         if isinstance(record, records.SettingsRecord):
             metadata = self._replica.state.metadata
             pace: Pace | None = self._validate_settings(record.settings)

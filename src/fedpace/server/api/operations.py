@@ -15,7 +15,8 @@ from fedpace.protocol.admin_messages import (
 from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.protocol.rollout_status import ChannelRequest
 from fedpace.rollout import channels
-from fedpace.server.api.admin import authorize_administrator
+from fedpace.server.api.admin import authorize_administrator, yield_to_late_step
+from fedpace.server.api.late_steps import ROUTINE_CHANNEL_ACTIONS
 from fedpace.server.http.routing import Route, get_model_prefix
 from fedpace.server.services import Services
 from fedpace.server.stale_data.admin_state import PositionRequest
@@ -73,6 +74,8 @@ class OperationsApi:
     async def _change_channels(self, request: Request) -> Response:
         actor = await authorize_administrator(self._services, request)
         change, replica = await request.read_json(ChannelRequest), self._replica
+        if change.action in ROUTINE_CHANNEL_ACTIONS:
+            await yield_to_late_step(self._services, request)
         deadline, metadata = time.monotonic() + _MAX_READ_SECONDS, replica.state.metadata
         if (
             change.control_epoch != metadata.control_epoch

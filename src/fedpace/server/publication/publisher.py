@@ -87,6 +87,7 @@ class Publisher:
         # step would delay the next version, and cause another takeover.
         step = await run_while(lambda: self._is_current(selection), self._run_step(selection))
         if step is None or not self._is_current(selection):
+            self._log_discarded_step(selection)
             return None
         reach_failpoint("publication.after_sums")
         return _Step(incarnation, selection, *step, RetriedAppends(self._store.writer))
@@ -129,6 +130,17 @@ class Publisher:
                 sum_seconds=round(self._sum_seconds, 3),
                 store_seconds=round(time.monotonic() - store_time, 3),
             )
+        else:
+            self._log_discarded_step(selection)
+
+    def _log_discarded_step(self, selection: Selection) -> None:
+        state = self._replica.state
+        _logger.info(
+            "discarded a step",
+            parent_version=selection.parent.version,
+            current_version=state.version,
+            control_record_count=state.control_epoch - selection.control_epoch,
+        )
 
     def _is_current(self, selection: Selection) -> bool:
         """Return whether the ledger could still accept a version that is built on `selection`."""

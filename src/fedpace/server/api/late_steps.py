@@ -1,0 +1,45 @@
+"""Makes an administrator's routine change wait for a step that is already late.
+
+Such a change voids the step in progress, so a script that makes one every few seconds would stop
+publication. Every node sees the same ledger, so the changes on all of them wait for the same step.
+Emergency commands and repairs of the membership never wait. See journal/overload.md.
+"""
+
+import asyncio
+import time
+
+from fedpace.ledger import records
+from fedpace.ledger.state import LedgerState
+from fedpace.server.replica.replica import Replica
+
+# Beyond the second, publication is stuck for another reason, and the change may be its remedy.
+_OVERDUE_RANGE_SECONDS = 3.0, 30.0
+_MAX_WAIT_SECONDS = 8.0  # An administrator's client repeats a request after 10 s.
+_POLL_SECONDS = 0.1
+ROUTINE_CHANNEL_ACTIONS = "promote", "unpin"
+
+
+def is_routine_change(state: LedgerState, record: records.Record) -> bool:
+    """Return whether `record` can void a step, and can wait for its end."""
+    match record:
+        case records.SettingsRecord():
+            return True
+        case records.PauseRecord():
+            return not record.is_paused
+        case records.LabelRecord():  # It can exclude or include the device of a selected update.
+            return bool(state.settings.jobs.excluded)
+    return False
+
+
+async def wait_for_late_step(replica: Replica) -> bool:
+    """Return whether it has waited, which it does until the next version or for a bounded time."""
+    version, deadline = replica.state.version, time.monotonic() + _MAX_WAIT_SECONDS
+    has_waited, (lower, upper) = False, _OVERDUE_RANGE_SECONDS
+    while (
+        replica.state.version == version
+        and lower < replica.state.compute_overdue_seconds(replica.clock.get_time()) < upper
+        and time.monotonic() < deadline
+    ):
+        has_waited = True
+        await asyncio.sleep(_POLL_SECONDS)
+    return has_waited
