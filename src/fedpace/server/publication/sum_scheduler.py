@@ -101,14 +101,17 @@ class SumScheduler:
         tried_sequences: defaultdict[str, set[int]] = defaultdict(set)  # By holder.
         calls: _Calls = {}
         is_large, start_time = self._is_large(tasks), time.monotonic()
-        result_count, max_delay_seconds = 0, math.inf
+        finished_byte_counts: list[int] = []  # Of the calls that have returned a sum.
+        max_delay_seconds = math.inf
         try:
             while True:
                 now = time.monotonic()
-                has_half_ended = result_count >= max(len(calls), 1)
+                has_half_ended = len(finished_byte_counts) >= max(len(calls), 1)
                 if is_large and has_half_ended and math.isinf(max_delay_seconds):
                     seconds = now - start_time
-                    max_delay_seconds = seconds + max(seconds, _MINIMUM_GRACE_SECONDS)
+                    sum_seconds = statistics.mean(finished_byte_counts) / SUM_BYTES_PER_SECOND
+                    delay_seconds = max(seconds - sum_seconds, 0.0)
+                    max_delay_seconds = delay_seconds + max(seconds, _MINIMUM_GRACE_SECONDS)
                     for call in calls.values():
                         call.max_delay_seconds = max_delay_seconds
                 timely = (call.sequences for call in calls.values() if now < call.hedge_time)
@@ -125,8 +128,9 @@ class SumScheduler:
                 for future in done:
                     # An earlier result of this batch may have cancelled the call.
                     if future in calls:
-                        sequences = self._finish_call(calls, future, totals, tried_sequences)
-                        result_count += bool(sequences)
+                        byte_count = calls[future].byte_count
+                        if sequences := self._finish_call(calls, future, totals, tried_sequences):
+                            finished_byte_counts.append(byte_count)
                         for sequence in sequences:
                             del remaining[sequence]
         finally:
