@@ -106,3 +106,14 @@ Device requests yield to publication and repair (`server/backpressure.py`). Ever
 Health checks, metrics and administration skip the connection queue. With TLS only a client that offers the ALPN name `fedpace-operator` does, as the `fedpace` commands do; let a load balancer's check tolerate several failures. These endpoints have the request limit too, each in its own queue. A policy that holds the GIL counts as lag, and one whose steps always take over 5 s lowers the peak upload rate. A proxy or client needs a timeout of at least 20 s to see the refusal. `fedpace_backpressure_seconds_total` reports the time for which requests or commits were limited, and the node logs `limiting requests`. At the limit of connections, a waiting request whose client has closed its end is refused, which frees its slot.
 
 A node that the ledger has not answered for 2.5 s counts as cut off. It then refuses uploads before their bodies, and check-ins, within 0.7 s.
+
+## Administrators who starve publication
+
+Every control record voids the step in progress. Six machines in three sites had just lost a voter, so a step took 2.5 s, and scripted administrators changed settings, channels or labels about as often. No version appeared for 22.6 s. The first guess was that label imports raise `control_epoch`. They do not; they void a step only while `jobs.excluded` is set, by moving one of its updates. The logs did not show which record voided which step, so a publisher now logs each discarded one.
+
+| Option | Decision |
+|---|---|
+| Keep a step that the change does not affect | No. Replay computes a step from the state just before its record, so this needs a list of every input, for every policy |
+| A routine change waits for a version that is 3 to 30 s overdue, for at most 8 s | Yes (`server/api/late_steps.py`). All nodes see the same delay, so their changes wait together |
+
+A pause, a rollback, a pin, an abort and changes of members never wait. With a step of 1 s and continuous changes of a setting, a node published nothing in 15 s before, and now does after about 4 s. A step of more than 8 s can still be starved.

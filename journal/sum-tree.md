@@ -27,3 +27,32 @@ The VMs' noise is as large as most of these differences. Only the total is certa
 - With int8 uploads, the same 24 nodes carry 22,900 cycles/s.
 
 The next gain is to give a step's transfers priority, or several connections each, and to send less state per version.
+
+## Release 0.4.0: few holders, directly
+
+On 23 machines with up to half of their CPU time stolen, a step's sums took 4 to 8 s, although a holder's own sum took 0.2 to 0.4 s. **The tree was part of the cause.** Totals reached the publisher in a median of 0.2 s, also 15 at once. They needed 2.4 to 4.2 s to reach a group's slow first holder, whose whole group was then summed again. A step waited for the slowest of 23 links, twice.
+
+| Rule | Why |
+|---|---|
+| The tree starts at 25 holders instead of 8 | Up to there the publisher receives at most 60 MB |
+| From 8 holders on, a step leaves out every holder whose segments the others can sum about as soon, slowest first (`holder_selection.py`) | Each segment has three. About 12 of 23 remain, and more as the shares grow |
+| Once half of such a step's calls have ended, the others get as long again | The earlier hedge came after about 4 s |
+
+`python -m experiments.sum_stragglers` runs the real scheduler against a model of those machines, for 320 steps per cell. It has no shared link, so it favours asking every holder.
+
+| Sums, s: mean and p90 | 7,000 updates/s | 20,000 |
+|---|---|---|
+| The tree | 2.67, 4.26 | 5.59, 9.10 |
+| Every holder directly | 1.92, 3.15 | 3.21, 4.78 |
+| And early hedges | 1.56, 2.29 | **2.25, 3.41** |
+| And the selection | **1.32, 2.11** | 2.42, 3.67 |
+
+Other values of the four constants changed these means by at most 11%. **Separate machines have not confirmed the gain.** The next two clusters' sums took 3.2 and 3.75 s against 4.3, but their links had half the rate and were full. The publisher's own link, which also carries its share of devices and its seals, then needed 0.85 to 2.5 s per holder.
+
+Rejected:
+
+- **A later limit on commits.** Without the limit, one such cluster carried 9,130 cycles/s instead of 6,970, with steps of 8.5 s instead of 4.0. An update can wait for two steps, so that would miss the deadline of 15 s beyond the interval.
+- **Narrower totals.** By my estimate a value has about 47 significant bits, so six bytes would save only a quarter.
+- **Faster planning.** For 75,000 updates, building, assigning and encoding the tasks take 0.2 s of CPU time.
+
+A step still needs fewer bytes, or priority on the publisher's link.
