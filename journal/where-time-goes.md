@@ -83,3 +83,16 @@ Each column is one run, and further runs are in parentheses. A share is that of 
 
 5. Did the changes that followed this table move its rows? The same machines.
 6. They changed check-ins, sums, handshakes and membership. Do the guarantees still hold in three sites 80 ms apart, where machines lose unsynced writes? Six nodes and a recorder.
+
+## Between the changes
+
+The second cluster's links were half as fast: 116 MB/s on average, and 43 at the slowest. **Figures of different clusters are therefore not comparable.** The first reading of its 5,560 cycles/s (`ce0829ca`) was that the new choice of holders had gained nothing. That was wrong: the links had not been measured yet, and they were full.
+
+| `1b8f7fb9`, 24 nodes, an empty device table, no kill, one run each | Cycles/s | By second | Upload p50, p99 | Step |
+|---|---|---|---|---|
+| Defaults | 6,970 | 2,700 to 9,600 | 1.17, 5.4 s | 4.0 s |
+| Without the commit limit (`_OVERDUE_SECONDS = 1000`) | 9,130 | 6,800 to 10,500 | 0.76, 5.3 s | 8.5 s |
+
+So the statement above that the limit shortens nothing does not hold on full links: it halves the step, for a quarter of the rate.
+
+The float32 downloads had two causes, both in the benchmark. The generator's updates had a nonzero mean, so the weights outgrew float16, and a new installation's first 20 versions are mostly float32. Later runs have centred updates and a warm-up.
