@@ -74,3 +74,48 @@ Release 0.3.0 (9d7aaed) and 3785f48a, which also has that day's changes to the w
 | The same: check-in p50 and p99, ms | 17; 31 | 26; 48 | |
 
 **The regression is gone, and both throughput goals are missed:** neither rate differs from 0.3.0's by more than the noise. On three nodes the workers have about three quarters of the CPU time, 3,100 µs per cycle, and the goal allows 2,700 in all. The roofline is 1,110. At 400 cycles/s, check-ins are slower than in 0.3.0, probably because a new installation's jobs still wait for a second operation.
+
+## A second round: what a request waits for
+
+`python -m experiments.ledger_profile` runs the same load, and reports each process's cores, the event loop's time in the run queue, spans and a profile. It checks what the wrapper above did. The VMs are as above, and rates again compare only within a row.
+
+**The first profile misled me.** A sampler that does not stop the process gave 20% to the bare event loop and 16% to check-ins, so I blamed the number of frames. Limiting them to 2,000 per second left the loop as busy as before. `perf` found 8% in the kernel and 68% in the interpreter, and a blocking sampler found 34% in check-ins, 14% in admission and 15% in their messages.
+
+| Change | Load | Before | After |
+|---|---|---|---|
+| A check-in is its own message and waits only for its own record; the census's job records follow within 0.1 s; fewer frames; a step's arrays bypass the pickle (3d7e9b10, 6669f761; not separated) | 16 cores, persistent connections: cycles/s | 5,722, 5,611, 6,146 | 6,062, 6,271, 6,566 |
+| | Check-in p99, ms | 184, 170, 162 | 60, 51, 53 |
+| | 16 cores, one run: cycles/s | 4,150 | 4,748 |
+| | 400 cycles/s, one of three nodes down, 3.6 to 4.2 cores stolen: check-in p50, ms | 98, 95, 102 | 64, 60; 19 without steal time |
+| | The same: acknowledgement p99, ms | 162, 137, 146 | 165, 145; 41 without steal time |
+| A cached pace, an early test for job records, a smaller admission message and fewer copies of a frame (d8337b67) | 16 cores, persistent connections, 2,000 in progress: cycles/s | 6,226, 6,705, 6,769 | 6,939, 7,252, 7,166 |
+| | The ledger process, µs per cycle | 143, 133, 132 | 121, 118, 116 |
+
+In the first row's profiles, the threads' share of the GIL fell from 12 to 6%. Three further changes have no gain of their own that I could measure:
+
+- An embedded node's busy interval is 15 ms instead of 30. With 8 ms, one pair of runs had 4,925 cycles/s against 4,370, and a commit of 30 ms against 36.
+- A step uses the child process from 200 updates on. Steal time decided both pairs of runs.
+- Garbage collection parsed a file name for each pending segment, which was 12% of a ledger process's profile with 24 nodes.
+
+**A new installation is slow** while its census fills, which takes 4,096 job records and 2,048 more for each halving of the sample. Each was a second append beside the uploads', and its whole batch of check-ins waited for it. That is gone. The first clusterings also come every few seconds, and each stops every node's loop for 25 to 50 ms. That remains.
+
+### What did not help
+
+| Option | Result |
+|---|---|
+| Six concurrent operations on a node with a long interval (a04529f6) | 24 nodes on one VM: a barrier took 443 and 307 ms, against 307 and 313. etcd's latency rose with the requests |
+| Every node watches the log | The same cluster: the wait for records fell from 84 and 76 ms to 47 and 18, but check-ins' p99 rose by a quarter to a half. One run each, on full cores |
+| gRPC instead of etcd's JSON gateway | A barrier cost three members 2.9 and 3.2 ms of CPU time instead of 3.4, and took 1.8 and 2.1 ms instead of 2.3. Raft is the cost |
+| `GOMAXPROCS` 1 or 4, `GOGC=400` | 1 saved 12% of etcd's CPU time in one run; the others nothing |
+| Cumulative counts in the search for an absence, and incremental k-means | Bit-exact, but only 5 to 30% faster. Not worth a change of replayed code |
+
+**Check-ins and admission stay in the ledger process.** Eight machines with 40 million devices answered 22,000 check-ins/s with 0.31 cores in each ledger process, and their workers' handshakes were the limit. Workers would need the gate's state, the labels, the job rate's counts and the device table. I also considered a shared table of the highest base version per hash slot, which admits an upload without a message. It works only while few uploads arrive during a job, as in the benchmark, and not in a large fleet.
+
+### What stands in the way
+
+By my estimate, the roofline of the ledger process is about 15 µs per cycle: two lookups at 2 µs, applying a header at 2.3, and five messages at about 1.5. It uses 117, spread over some hundred Python calls, and so carries about 7,400 cycles/s.
+
+| Goal | Measured, one run each | Limit |
+|---|---|---|
+| 16 cores at 1.7 times the rate of 8 | 4,428 and 4,329 against 3,352 and 3,445: **1.3 times** | The load generator. With 2,000 cycles in progress, it had 0.5 of its 16 cores idle, and the server 2.8. With persistent connections the node carried 7,432, with 0.87 cores in the ledger process |
+| p99 of 100 ms at 400 cycles/s | Over loopback, on several commits: 33 to 47 ms without steal time, 65 with one stolen core, 88 with two, and 119 to 165 with three or four | Wake-ups. An append passes through many threads, and took 5 ms without steal time and 20 ms with it, while half of the cores were idle |

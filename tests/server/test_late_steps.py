@@ -27,9 +27,17 @@ def test_version_is_published_between_changes_that_are_faster_than_its_step(
     assert wait_until(change_and_get_version) == 1
 
 
+_LONG_STEP = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a change waits for 8 s, and then voids the step"
+)
+
+
 @pytest.mark.parametrize(
     ("overdue_seconds", "step_seconds", "expected_seconds"),
-    [(2.5, 5, 0), (4, 5, 5), (4, 1000, 8), (28, 1000, 2), (31, 1000, 0)],
+    [
+        *[(2.5, 5, 0), (4, 5, 5), (4, 1000, 8), (28, 1000, 2), (31, 1000, 0)],
+        pytest.param(4, 10, 10, marks=_LONG_STEP),
+    ],
 )
 async def test_change_waits_only_for_a_late_step_and_for_a_bounded_time(
     monkeypatch, overdue_seconds, step_seconds, expected_seconds
