@@ -38,7 +38,7 @@ async def test_blocks_are_restored_retained_and_pruned_with_their_snapshot(
     assert {device_id: sealed_state.find_labels(device_id) for device_id in changes} == changes
 
     await cluster.publish_version()
-    later_seal = await cluster.seal_history()
+    later_seal = await cluster.seal_history(reuses_blocks=False)
     await cluster.stop_node("node2")
     await cluster.start_node("node2")
     await cluster.publish_version()

@@ -170,9 +170,11 @@ class MaintainedCluster:
             control_epoch=self.metadata.control_epoch,
         )
 
-    async def seal_history(self, *, trims: bool = True) -> Seal:
+    async def seal_history(self, *, trims: bool = True, reuses_blocks: bool = True) -> Seal:
         replica = self.get_replica()
-        contents = capture_seal_contents(replica.state, replica.get_unsealed_records())
+        contents = capture_seal_contents(
+            replica.state, replica.get_unsealed_records(), reuses_blocks=reuses_blocks
+        )
         seal = await write_seal(contents, b"policy state", self.stores["node1"])
         assert await self.commit_record(records.SealRecord("node1", replica.incarnation, seal))
         if trims:

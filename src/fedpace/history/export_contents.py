@@ -23,7 +23,7 @@ from fedpace.history.retention import (
 from fedpace.history.salvage import find_replayable_seal
 from fedpace.history.seal_index import SealIndex, read_page
 from fedpace.ledger.records import Extent, Record, Seal, SealEntry
-from fedpace.ledger.seal_pages import list_kept_extents
+from fedpace.ledger.seal_pages import SharedExtentFilter
 from fedpace.ledger.snapshot import decode_snapshot_metadata
 from fedpace.ledger.state import LedgerState, Metadata
 
@@ -50,8 +50,9 @@ async def iterate_exported_extents(
             return await read_page(source.read_extent, extent)
         return []
 
+    shared_filter = SharedExtentFilter()
     async for entry in SealIndex(history.seals, read_intact_page).iterate_entries(lambda _: True):
-        yield start_seal.version, list_kept_extents(entry, start_seal.sequence)
+        yield start_seal.version, shared_filter.list_new_extents(entry, start_seal.sequence)
     if history.has_payloads:
         async for seal in source.open_seal_index().iterate_seals_after(start_seal.sequence):
             yield (

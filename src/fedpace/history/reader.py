@@ -229,6 +229,8 @@ async def read_sealed_state(read_extent: ReadExtentFunction, seal: Seal) -> Ledg
     decoder = SnapshotDecoder(await read_extent(seal.snapshot))
     for extent in seal.device_blocks:
         decoder.add_device_block(await read_extent(extent))
+    for extent in seal.device_changes:
+        decoder.apply_device_changes(await read_extent(extent))
     for extent in seal.label_blocks:
         decoder.add_label_block(await read_extent(extent))
     # Indexing millions of devices takes seconds.

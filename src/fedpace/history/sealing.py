@@ -16,7 +16,7 @@ from fedpace.extents.retried_appends import ExtentAppender
 from fedpace.history.audit import list_attributions
 from fedpace.history.reader import EncodedRecords
 from fedpace.history.seal_spans import encode_spans
-from fedpace.ledger.devices import DEVICE_DTYPE, DeviceCapture
+from fedpace.history.table_blocks import StoredTables, TableCapture, capture_tables, write_tables
 from fedpace.ledger.records import (
     Extent,
     Member,
@@ -28,13 +28,12 @@ from fedpace.ledger.records import (
 )
 from fedpace.ledger.rows import Rows
 from fedpace.ledger.seal_pages import build_page, replace_with_page, select_page_entries
-from fedpace.ledger.snapshot import convert_devices_to_format, encode_snapshot
+from fedpace.ledger.snapshot import encode_snapshot
 from fedpace.ledger.state import LedgerState
 from fedpace.log.ledger_log import Manifest
-from fedpace.rollout.label_table import Block
 
 _RECEIPTS_PER_BUCKET = 1024
-# 28 MiB. A node copies, writes and reads one block at a time.
+# 32 MiB. A node copies, writes and reads one block at a time.
 DEVICE_BLOCK_ROW_COUNT = 1 << 19
 
 # The offset within the receipts extent, the length and the checksum of each bucket.
@@ -68,19 +67,20 @@ class SealContents:
     receipts: Rows
     versions: list[VersionEntry]
     snapshot: list[bytes]
-    later_devices: DeviceCapture | None  # None if `snapshot` has every device.
-    label_blocks: list[Block]  # Empty if `snapshot` has the labels.
+    tables: TableCapture | None  # None if `snapshot` has every device and label.
     earlier_seals: list[SealEntry]
 
 
-def capture_seal_contents(state: LedgerState, records: EncodedRecords) -> SealContents:
+def capture_seal_contents(
+    state: LedgerState, records: EncodedRecords, *, reuses_blocks: bool = False
+) -> SealContents:
+    """With `reuses_blocks`, the seal may depend on the table extents of the last one."""
     metadata, updates = state.metadata, state.updates
     previous = metadata.seals[-1] if metadata.seals else None
     sealed_version = previous.version if previous else -1
     update_count = state.get_sealed_update_count()
     row_count = max(len(state.devices), state.labels.row_count)
     has_blocks = metadata.format_version >= 2 and row_count > DEVICE_BLOCK_ROW_COUNT
-    block_bytes = DEVICE_BLOCK_ROW_COUNT * DEVICE_DTYPE.itemsize
     return SealContents(
         format_version=metadata.format_version,
         previous_sequence=previous.sequence if previous else 0,
@@ -91,8 +91,11 @@ def capture_seal_contents(state: LedgerState, records: EncodedRecords) -> SealCo
         receipts=updates.copy_receipts(update_count),
         versions=[entry for entry in metadata.versions.values() if entry.version > sealed_version],
         snapshot=encode_snapshot(state, DEVICE_BLOCK_ROW_COUNT if has_blocks else None),
-        later_devices=state.devices.capture_rows() if has_blocks else None,
-        label_blocks=list(state.labels.iterate_blocks(block_bytes)) if has_blocks else [],
+        tables=(
+            capture_tables(state, DEVICE_BLOCK_ROW_COUNT, reuses_blocks=reuses_blocks)
+            if has_blocks
+            else None
+        ),
         earlier_seals=list(metadata.seals),
     )
 
@@ -108,8 +111,7 @@ async def write_seal(
     spans = await encode_spans(contents.records)
     base_versions = contents.receipts["base_version"]
     # Before the snapshot, whose file number tells garbage collection that earlier files are closed.
-    device_blocks = await _write_device_blocks(contents, store)
-    label_blocks = [await store.append("snapshot", block) for block in contents.label_blocks]
+    tables = await write_tables(contents.tables, store) if contents.tables else StoredTables()
     snapshot, metadata = await store.append("snapshot", contents.snapshot), contents.snapshot[0]
     return Seal(
         previous_sequence=contents.previous_sequence,
@@ -134,21 +136,12 @@ async def write_seal(
             snapshot, length=len(metadata), checksum=compute_checksum(metadata)
         ),
         policy_state=await store.append("snapshot", [policy_state]) if policy_state else None,
-        device_blocks=device_blocks,
-        label_blocks=tuple(label_blocks),
+        device_blocks=tables.device_blocks,
+        device_block_ages=tables.device_block_ages,
+        device_changes=tables.device_changes,
+        label_blocks=tables.label_blocks,
         has_attributions=bool(await asyncio.to_thread(list_attributions, contents.records)),
     )
-
-
-async def _write_device_blocks(contents: SealContents, store: ExtentAppender) -> tuple[Extent, ...]:
-    if (devices := contents.later_devices) is None:
-        return ()
-    extents = []
-    for start in range(DEVICE_BLOCK_ROW_COUNT, devices.count, DEVICE_BLOCK_ROW_COUNT):
-        rows = devices.copy_rows(start, start + DEVICE_BLOCK_ROW_COUNT)
-        rows = convert_devices_to_format(rows, contents.format_version)
-        extents.append(await store.append("snapshot", [rows.view(np.uint8).data]))
-    return tuple(extents)
 
 
 async def _write_pages(entries: list[SealEntry], store: ExtentAppender) -> tuple[SealPage, ...]:

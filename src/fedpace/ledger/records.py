@@ -186,6 +186,10 @@ class Seal(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     device_blocks: tuple[Extent, ...] = ()  # The device rows after those in `snapshot`.
     label_blocks: tuple[Extent, ...] = ()  # From format 4 on: the labels, if not in `snapshot`.
     has_attributions: bool = False  # Whether an audit must read `records`.
+    # From format 4 on: changed device rows, oldest first, which apply on top of all other rows.
+    device_changes: tuple[Extent, ...] = ()
+    # With `device_changes`: how many of the last of them each of `device_blocks` lacks.
+    device_block_ages: tuple[int, ...] = ()
 
     @property
     def seal_count(self) -> int:
@@ -196,13 +200,12 @@ class Seal(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
         pages = [page.extent for page in self.pages]
         return [self.records, self.receipts, self.index, self.versions, *pages, self.spans]
 
+    def get_table_extents(self) -> list[Extent]:
+        """Return the extents that adjacent seals may also have. Each is a whole file then."""
+        return [*self.device_blocks, *self.device_changes, *self.label_blocks]
+
     def get_extents(self) -> list[Extent]:
-        extents = [
-            *self.get_ledger_extents(),
-            self.snapshot,
-            *self.device_blocks,
-            *self.label_blocks,
-        ]
+        extents = [*self.get_ledger_extents(), self.snapshot, *self.get_table_extents()]
         return extents if self.policy_state is None else [*extents, self.policy_state]
 
 

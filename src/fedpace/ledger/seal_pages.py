@@ -30,6 +30,21 @@ def list_kept_extents(entry: SealEntry, first_snapshot_sequence: int) -> list[Ex
     return entry.get_ledger_extents()
 
 
+class SharedExtentFilter:
+    """Omits the table extents that a walk over the seals, in either order, has already seen."""
+
+    def __init__(self) -> None:
+        self._seen_extents: set[Extent] = set()  # Only consecutive seals share an extent.
+
+    def list_new_extents(self, entry: SealEntry, first_snapshot_sequence: int) -> list[Extent]:
+        """Return `list_kept_extents` without the table extents of the last kept snapshot."""
+        extents = list_kept_extents(entry, first_snapshot_sequence)
+        new_extents = [extent for extent in extents if extent not in self._seen_extents]
+        if isinstance(entry, Seal) and entry.sequence >= first_snapshot_sequence:
+            self._seen_extents = set(entry.get_table_extents())
+        return new_extents
+
+
 def select_page_entries(entries: Sequence[SealEntry]) -> list[SealEntry]:
     """Return the entries of the next page, or none if no level has enough."""
     for _, group in groupby(entries[:-RECENT_SEAL_COUNT], key=lambda entry: entry.seal_count):

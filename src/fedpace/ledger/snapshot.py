@@ -2,6 +2,7 @@
 
 Format 2 has only the pending updates, followed by their numbers. Format 1 has every update from
 the first pending one on. A large fleet's devices and labels continue in further blocks.
+A set of device changes has the rows, followed by their indexes.
 """
 
 import struct
@@ -9,6 +10,7 @@ import sys
 
 import msgspec
 import numpy as np
+from numpy.typing import NDArray
 
 from fedpace.ledger.devices import DEVICE_DTYPE, DeviceTable
 from fedpace.ledger.records import decode_value, encode_value
@@ -20,6 +22,7 @@ from fedpace.rollout.label_table import LabelTable
 
 _LENGTH_FORMAT = struct.Struct("<Q")
 _COMPARED_ROW_COUNT = 1 << 16
+_INDEX_DTYPE = np.dtype("<u4")
 _RELEASED_UPDATE_DTYPES = {2: format_2.UPDATE_DTYPE, 3: format_3.UPDATE_DTYPE}
 _RELEASED_DEVICE_DTYPES = {
     1: format_1.DEVICE_DTYPE,
@@ -59,6 +62,12 @@ class SnapshotDecoder:
         dtype = _RELEASED_DEVICE_DTYPES.get(self._metadata.format_version, DEVICE_DTYPE)
         self._devices.append_rows(convert_rows(np.frombuffer(data, dtype), DEVICE_DTYPE))
 
+    def apply_device_changes(self, data: bytes | memoryview) -> None:
+        """Call it after the last `add_device_block`, for the oldest changes first."""
+        count = len(data) // (DEVICE_DTYPE.itemsize + _INDEX_DTYPE.itemsize)
+        rows = np.frombuffer(data, DEVICE_DTYPE, count)
+        self._devices.get_rows().put(np.frombuffer(data, _INDEX_DTYPE, count, rows.nbytes), rows)
+
     def add_label_block(self, data: bytes | memoryview) -> None:
         self._labels.add_block(data)
 
@@ -69,6 +78,10 @@ class SnapshotDecoder:
 def convert_devices_to_format(rows: Rows, format_version: int) -> Rows:
     dtype = _RELEASED_DEVICE_DTYPES.get(format_version, DEVICE_DTYPE)
     return format_1.remove_added_columns(rows, dtype)
+
+
+def encode_device_changes(indexes: NDArray[np.uint32], rows: Rows) -> list[memoryview]:
+    return [rows.view(np.uint8).data, indexes.astype(_INDEX_DTYPE).view(np.uint8).data]
 
 
 def encode_snapshot(state: LedgerState, device_count: int | None = None) -> list[bytes]:

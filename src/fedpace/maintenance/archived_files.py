@@ -17,7 +17,8 @@ from fedpace.ledger.records import Seal
 @dataclass
 class ArchivedFile:
     name: str
-    seals: list[Seal] = field(default_factory=list)  # Those that refer to it, oldest first.
+    # Those that refer to it, oldest first. Of the seals that share a table extent, only the last.
+    seals: list[Seal] = field(default_factory=list)
     # Of consecutive failed verifications.
     failure_count: int = 0
     retry_time: float = -math.inf
@@ -52,8 +53,12 @@ class ArchivedFiles:
             if seal.sequence > retained.retention_start_sequence:
                 break
             names = {item.file_name for item in await read_prunable_ranges(self._store.read, seal)}
+            table_extents = {extent.file_name: extent for extent in seal.get_table_extents()}
             for name in await self._store.locations.disk.run_read(self._select_existing, names):
-                self._files.setdefault(name, ArchivedFile(name)).seals.append(seal)
+                seals = self._files.setdefault(name, ArchivedFile(name)).seals
+                if seals and table_extents.get(name) in seals[-1].get_table_extents():
+                    seals.pop()
+                seals.append(seal)
             self._indexed_sequence = seal.sequence
         self._indexed_sequence = retained.retention_start_sequence
 

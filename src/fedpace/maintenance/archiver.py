@@ -159,6 +159,7 @@ class Archiver:
         self, archive: Archive, seal: Seal, shares: dict[str, set[Extent]]
     ) -> None:
         start_time, taken_over = time.monotonic(), set()
+        table_extents = set(seal.get_table_extents())
         while pending := [name for name in shares if self._is_pending(name, archive, seal)]:
             node_name = min(pending, key=self._get_delay_seconds)
             if time.monotonic() < start_time + self._get_delay_seconds(node_name):
@@ -167,6 +168,8 @@ class Archiver:
             for run in split_into_objects(shares[node_name]):
                 if not self._is_pending(node_name, archive, seal):
                     break
+                if run[0] in table_extents and await archive.has_object(build_span(run)):
+                    continue  # It was archived with an earlier seal.
                 await self._archive_run(archive, run, partial(self._read_best_copy, seal))
             else:
                 reach_failpoint("archive.before_record")

@@ -24,6 +24,7 @@ from fedpace.history.retention import (
 )
 from fedpace.history.seal_spans import read_spans
 from fedpace.ledger.records import Extent, Seal
+from fedpace.ledger.seal_pages import SharedExtentFilter
 from fedpace.protocol.storage_status import CopyCounts
 
 # The newest extents' last copies are still in flight, or about to be fetched.
@@ -76,12 +77,15 @@ async def _iterate_spans(store: ExtentStore, retained: RetainedSet) -> AsyncIter
         unsealed_extents.update(extents)
     for run in split_into_contiguous_runs(unsealed_extents):
         yield retained.history.seals[-1].sequence + 1, build_span(run)
+    shared_filter = SharedExtentFilter()
     async for entry in retained.seals.iterate_entries(lambda _: True, is_newest_first=True):
         ledger_extents = set(entry.get_ledger_extents())
         for extent in ledger_extents:
             yield math.inf, build_span([extent])
         if isinstance(entry, Seal) and entry.sequence > retained.retention_start_sequence:
-            for extent in set(entry.get_extents()) - ledger_extents:
+            for extent in (
+                set(shared_filter.list_new_extents(entry, entry.sequence)) - ledger_extents
+            ):
                 yield entry.sequence, build_span([extent])
             for span in await read_spans(store.read, entry) or ():
                 yield entry.sequence, span

@@ -22,7 +22,7 @@ from fedpace.history.retention import (
 from fedpace.history.seal_index import SealIndex, read_page
 from fedpace.history.seal_spans import read_spans
 from fedpace.ledger.records import Extent, Record, Seal, SealEntry
-from fedpace.ledger.seal_pages import list_kept_extents
+from fedpace.ledger.seal_pages import SharedExtentFilter
 from fedpace.transport.buffers import CHUNK_BYTES, round_up_to_block
 
 _Range = TypeVar("_Range", bound=ByteRange)
@@ -130,9 +130,9 @@ class ReplicaScan:
 
     async def _iterate_seal_extents(self) -> AsyncIterator[list[Extent]]:
         # A seal's record follows the seal's sequence, and is at most that of the next seal.
-        sequence = self.retained.sequence
+        sequence, shared_filter = self.retained.sequence, SharedExtentFilter()
         async for entry in self._index.iterate_entries(lambda _: True, is_newest_first=True):
-            extents = list_kept_extents(entry, self.retained.first_snapshot_sequence)
+            extents = shared_filter.list_new_extents(entry, self.retained.first_snapshot_sequence)
             if isinstance(entry, Seal):
                 extents = await self._select_unverified((sequence, item) for item in extents)
                 sequence = entry.sequence

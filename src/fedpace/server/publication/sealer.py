@@ -96,7 +96,9 @@ class Sealer:
         # Kept after a failure or a cancellation, so that a retry writes no second set of files.
         self._draft: _Draft | None = None
         self._trimmed_sequence = 0  # A lower bound: another voter may have trimmed further.
-        self._last_seal_seconds = -math.inf  # Of this process's last seal, in ledger time.
+        # In ledger time: this process's last seal that kept no superseded device rows.
+        self._full_seal_seconds = -math.inf
+        self._has_unverified_extents = False  # In the last read-back before a trim.
 
     async def seal_if_due(self) -> None:
         """If another node takes over, return once it has sealed or this node has finished.
@@ -143,7 +145,11 @@ class Sealer:
 
     async def _capture_draft(self) -> _Draft | None:
         replica, incarnation = self._replica, self._replica.incarnation
-        contents = capture_seal_contents(replica.state, replica.get_unsealed_records())
+        # A seal that reuses no block replaces a lost one from memory, and lets old rows expire.
+        reuses_blocks = not (self._has_unverified_extents or self._is_erasure_seal_due())
+        contents = capture_seal_contents(
+            replica.state, replica.get_unsealed_records(), reuses_blocks=reuses_blocks
+        )
         extent = contents.current_entry.policy_state
         try:
             policy_state = None if extent is None else await self._store.read(extent)
@@ -168,7 +174,8 @@ class Sealer:
             return False
         reach_failpoint("seal.after_files")
         if await replica.commit_record(SealRecord(replica.node_name, incarnation, seal)):
-            self._last_seal_seconds = replica.clock.get_time()
+            if not seal.device_changes:
+                self._full_seal_seconds = replica.clock.get_time()
             _logger.info("sealed", sequence=seal.sequence, version=seal.version)
         reach_failpoint("seal.after_append")
         return True
@@ -202,7 +209,10 @@ class Sealer:
             reachable_names = filter(self._monitor.is_reachable, self._store.get_holders(extent))
             if not has_enough_copies(extent, list(reachable_names)):
                 return
-        for extent, names in (await self._store.verify_copies(extents)).items():
+        verified_names = await self._store.verify_copies(extents)
+        is_durable = self._store.locations.placement.domains.is_durable
+        self._has_unverified_extents = not all(map(is_durable, verified_names.values()))
+        for extent, names in verified_names.items():
             if not has_enough_copies(extent, names):
                 raise UnavailableError(
                     f"a trim needs file={extent.file_name} on {self._store.get_holders(extent)}, "
@@ -211,6 +221,10 @@ class Sealer:
         await replica.log.trim_records(manifest)
         reach_failpoint("seal.after_trim")
         self._trimmed_sequence = manifest.sequence
+
+    def _is_erasure_seal_due(self) -> bool:
+        interval_seconds = get_erasure_interval(self._replica.state.settings.retention)
+        return 0 < interval_seconds <= self._replica.clock.get_time() - self._full_seal_seconds
 
     def _is_seal_due(self) -> bool:
         state = self._replica.state
@@ -223,10 +237,10 @@ class Sealer:
         ):
             return True
         # Erasure also proceeds by whole seals.
-        if settings.retention.erase_after_days and self._replica.unsealed_bytes:
-            interval_seconds = get_erasure_interval(settings.retention)
-            if self._replica.clock.get_time() >= self._last_seal_seconds + interval_seconds:
-                return True
+        if self._is_erasure_seal_due() and (
+            self._replica.unsealed_bytes or state.get_last_seal().device_changes
+        ):
+            return True
         # Only sealed payloads can be archived or pruned, and a full disk brings no more records.
         resolved_count = state.count_sealable_updates()
         payload_bytes = resolved_count * get_max_payload_length(state.schema)
