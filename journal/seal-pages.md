@@ -104,3 +104,43 @@ Only one seal's list of versions was cached, so most lookups decoded up to 1,000
 Slots do not bound memory, because a response holds its weights until the device has read them. The limit on old versions in responses does, and the last row is its cost. Counting live buffers with weak references would have needed no change to the HTTP server. It was not built: a buffer in a reference cycle stays until a full collection, and the node would refuse downloads until then.
 
 Sealed versions have their own slots, because a silent archive can hold a read for minutes.
+
+## A seal that costs what changed
+
+With 40 million devices on 8 and 24 machines ([the run](where-time-goes.md)), each seal rewrote both tables: 39 s idle and about 60 s under load, while one was due every 50 s. The publisher sent 116 MB/s, each voter received 58 MB/s beside etcd's traffic, and their disks filled.
+
+| Option | Outcome |
+|---|---|
+| Rewrite only the blocks that changed | 400,000 random updates touch every block. No gain |
+| A snapshot only every few seals, with the records replayed at a start | Pruning, erasure and verification all start at any seal. Not built |
+| Changed rows, and a full seal now and then | Fewer bytes on average, but the 60 s burst stays. Not built |
+| A seal that points to its base seal | Every job that deletes would have to follow the pointer. Not built |
+| **Changed rows, and the oldest blocks in turn** | No burst. A seal lists every extent that it needs, so garbage collection, pruning and erasure are unchanged |
+
+The changed rows are those of the unsealed updates, so the state machine tracks nothing new. The blocks' ages are in the seal, so a new publisher continues the rotation. A seal rewrites two rows per changed row, and at least 1/32 of the blocks. A label block is reused if its length and checksum are equal, and is also rewritten every 32 seals.
+
+`python -m experiments.seal_cost 40000000 400000 30` alternates one full seal with 30 of the new kind, three times. Its store is in memory, so the times are CPU seconds without disks or network, on two shared cores. Each round's last seal loaded equal to the state.
+
+| | Written per seal, MB | Write, s | Tables read at a start, MB | Load, s |
+|---|---|---|---|---|
+| Full | 3,066 | 4.1, 4.0, 3.6 | 3,006 | 4.1, 4.1, 3.6 |
+| Changed rows | 200, at most 221 | 0.39, 0.42, 0.45 | 3,683 | 5.0, 4.9, 5.2 |
+ROWS_1M
+
+Of the 200 MB, 27 are changed rows, 25 receipts, 34 the snapshot with the first block, 99 rewritten blocks and 15 labels. The capture stops the event loop for 0.05 s on average in both. The change was not run on real machines.
+
+What it costs, and what is left:
+
+- A start reads more: 23% above, and at most about half of the device table.
+- One extent with no intact copy now makes up to 32 consecutive snapshots unreadable. If the read-back before a trim finds one, the next seal is a full one, from memory. An export that has lost one needs an earlier snapshot, which a short retention may not have kept.
+- That read-back still covers the whole snapshot on each voter's own disk, as does the repair walk. The archive gets each extent once, but is read for each seal as before. Skipping reused extents would leave a lost one unnoticed.
+- With erasure, one seal per erasure interval (an hour) is full, or superseded rows would outlive their deadline. So is each publisher process's first. Seals from before erasure was turned on can hold rows that are up to 32 seals older.
+- Relabelling devices at random changes every label block, 480 MB.
+
+## A seal after a takeover
+
+A former publisher went on writing its seal for 62 s, beside its successor. It now stops within 0.1 s, apart from the chunks in flight. Dropping the draft would have let no seal finish while takeovers are more frequent than a seal takes, and left one set of files per attempt. So it is kept until another seal is applied, and resumes if publication returns first. The files of an abandoned draft stay until their writer seals or restarts, as before.
+
+## Why seals stay on the voters
+
+A cold start waits only for the roster, and then loads the snapshot, so the voters alone must hold it. Any of them may also become the publisher, and the three are spread over the failure domains. Other holders would add three machines to what a cold start needs. At 200 MB every 50 s, a voter receives 4 MB/s instead of 58, so the placement was left as it is.
