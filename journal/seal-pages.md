@@ -125,7 +125,6 @@ The changed rows are those of the unsealed updates, so the state machine tracks 
 |---|---|---|---|---|
 | Full | 3,066 | 4.1, 4.0, 3.6 | 3,006 | 4.1, 4.1, 3.6 |
 | Changed rows | 200, at most 221 | 0.39, 0.42, 0.45 | 3,683 | 5.0, 4.9, 5.2 |
-ROWS_1M
 
 Of the 200 MB, 27 are changed rows, 25 receipts, 34 the snapshot with the first block, 99 rewritten blocks and 15 labels. The capture stops the event loop for 0.05 s on average in both. The change was not run on real machines.
 
