@@ -5,13 +5,15 @@ variant such as scale_delays=0.05. An oracle changes only the policy's run, not 
 """
 
 import heapq
+import itertools
+from collections import deque
 from dataclasses import replace
 
 import numpy as np
 
 from benchmarks.policy.scale.replica import Replica
 from benchmarks.policy.scale.task import ScaleTask
-from fedpace.policy.two_loop import step, weighting
+from fedpace.policy.two_loop import covariance, optimizer, step, weighting
 
 
 def scale_delays(ratio: float) -> None:
@@ -102,3 +104,56 @@ def weigh_first_updates(ratio: float) -> None:
         return compute_participation(state, replace(batch, gap_seconds=gaps), slow_seconds)
 
     weighting.compute_participation = compute_first_participation
+
+
+def pulse_jobs(period_seconds: float) -> None:
+    """After 15 minutes, start each period's jobs in its first 15%. Their delays stay the same."""
+    initialize = Replica.__init__
+
+    def initialize_replica(replica, task, jobs, *arguments):
+        jobs = jobs.copy()
+        shifts = 0.85 * (jobs["start"] % period_seconds) * (jobs["start"] > 900)
+        jobs["start"] -= shifts
+        jobs["end"] -= shifts
+        initialize(replica, task, np.sort(jobs, order="end"), *arguments)
+
+    Replica.__init__ = initialize_replica
+
+
+def deflate_step(rank: float) -> None:
+    """Shorten the step in the `rank` stiffest directions that the Kronecker factors miss.
+
+    They are the principal components of the last 4 * `rank` whitened updates, over all blocks.
+    """
+    train, compute_movement = ScaleTask.train_columns, optimizer.compute_movement
+    samples, versions, bases = deque(maxlen=4 * int(rank)), itertools.count(), []
+
+    def train_columns(*arguments):
+        updates, losses = train(*arguments)
+        directions = updates / (np.linalg.norm(updates, axis=1, keepdims=True) + 1e-20)
+        samples.extend(directions - directions.mean(0))
+        return updates, losses
+
+    def compute_deflated_movement(preconditioner, views, *arguments):
+        if next(versions) % 30 == 0 and len(samples) > 2 * rank:
+            bases[:] = _compute_dual_bases(views, np.array(samples), int(rank))
+        movement = compute_movement(preconditioner, views, *arguments)
+        if not bases:
+            return movement
+        change = movement - compute_movement(preconditioner, views, *arguments[:-1], 0.0)
+        return movement - (bases[0] @ change) @ bases[1]
+
+    ScaleTask.train_columns, optimizer.compute_movement = train_columns, compute_deflated_movement
+
+
+def _compute_dual_bases(views, updates: np.ndarray, rank: int) -> list[np.ndarray]:
+    """Return the components as updates, and as steps times the share to remove."""
+    steps = np.zeros_like(updates)
+    for update, row in zip(updates, steps, strict=True):
+        for view in views:
+            roots = np.sqrt(view.spectrum.variances * view.spectrum.mean_variance)
+            whitened = view.rotate_vector(update) / roots
+            row[view.indexes] = covariance.restore_values(view.factors, whitened)
+    values, vectors = np.linalg.eigh(updates @ steps.T)
+    mixing = (vectors[:, -rank:] / np.sqrt(values[-rank:])).T
+    return [mixing @ updates, (1 - values[-rank - 1] / values[-rank:, None]) * (mixing @ steps)]

@@ -41,3 +41,31 @@ With validation or losses, the gate's delay is 2 to 7%. Probes also slow the can
 ## The jobs are not spread evenly
 
 The admission's count of check-ins starts at 0, so 7,766 jobs start in the first five minutes instead of 600, and the rate then stays 10 to 25% low for two hours. The baseline gets the same jobs.
+
+## Designs against the largest terms
+
+Scores are speed-ups of candidates, from a float32 copy of the policy that was not kept, on seed 1 unless stated. `experiments/two_loop_levers.py` has `pulse_jobs` and `deflate_step`, rewritten for the product. Compare only within a row. One case varies by about 10% between similar variants. **None was shipped.**
+
+| Term | Design | Cases | Before | After |
+|---|---|---|---|---|
+| The interval and the buffer | 12 updates per version instead of 32 | 8; the other 10 | 2.61; 3.95 | 2.73; 3.92 |
+| | 4 updates, and half the least interval | 8 | 2.61 | 2.67 |
+| The window | 12 updates, and half the noise count | 8 | 2.61 | 2.57 |
+| | Jobs start in pulses, 80 s apart, so that a step's updates share their base | 8 | 2.61 | 2.29 |
+| The first minutes' jobs | All of the surplus, or all but 1,500, spread over 90 minutes | 8 | 2.50 | 2.38, 2.42 |
+| | A rate that grows as time^0.4, with the same total | 8 | 2.50 | 2.06 |
+| Training time | Ten times the chance of a job for devices known to take under 2 minutes. The extra jobs count only in the fast loop | 6 | 2.85 | 2.76 |
+| Steps per lag | A quadratic model across blocks: the step is shortened along the 16, 128 or 384 largest components of recent updates | 6 | 2.14; 2.17 at 1.5 times the radius | 2.16, 2.21, 2.46 |
+| | The same for the update, before its orthogonalization; 128 | 6 | 2.46 | 2.41; 2.74 for the step instead |
+| | Training weights that lead by a further half step | 8 | 2.61 | 2.50 |
+| | Normalized rows and columns of the step; a step divided by variance^0.15; eight covariance samples | 8 | 2.61 | 2.61; 2.49; 2.62 |
+| All | The best of 9 factors in a regression over 160 runs: a radius that grows with the noise share, and momentum 0.78; seed 2 | 16 | 2.85 | 2.80, 2.82 |
+
+- **The quadratic model is the only gain,** 5 to 15%, on fleets whose devices have the same data and on `density`. It needs hundreds of model-sized vectors, where the state may have ten. With 16 it gains nothing. Two confirmation cases were among its six, and one setting diverged.
+- **Wrong guess:** the first minutes' surplus looked wasted on an untrained model. It buys about 190 versions in nine minutes, and spending it later is slower.
+- **Wrong guess:** the regression promised 3.3 ± 0.8% and 2.4 ± 0.8% for its two factors. Neither held on another seed. An earlier design with 20 factors was too noisy to read, because runs diverged.
+- Twice the share of probes did not shorten the gate's delay in nine cases without losses.
+
+### A hold that the admission caused
+
+The gate holds the served model after a sudden drop of check-ins. The admission's first waits return together, and the rate then falls by 27% between minutes 55 and 70. That held `autoencoder-correlated` and `keyword-correlated` for 30 minutes, just before the first one's target. A drop must now also be 15% below the previous window. In 48 runs of eight hours, false drops went from 20 to 7 with totals 15 s apart, and from 20 to 0 with 20 s. An outage of 30% of the fleet was still found in 32 of 36 runs, and one of 18% in 15 instead of 19.
