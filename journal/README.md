@@ -10,6 +10,7 @@ Each file records one design decision: the problem, every option with its number
 - [The cost of each further node](large-clusters.md)
 - [Unseen problems at scale](unseen-problems.md)
 - [Where fleet time goes](where-fleet-time-goes.md)
+- [The time of a step with 5 million values](step-time.md)
 - [Uploads between distant sites](sites.md)
 - [Status while a node is silent](prompt-status.md)
 - [A second model](second-model.md)

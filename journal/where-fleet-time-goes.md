@@ -69,3 +69,24 @@ Scores are speed-ups of candidates, from a float32 copy of the policy that was n
 ### A hold that the admission caused
 
 The gate holds the served model after a sudden drop of check-ins. The admission's first waits return together, and the rate then falls by 27% between minutes 55 and 70. That held `autoencoder-correlated` and `keyword-correlated` for 30 minutes, just before the first one's target. A drop must now also be 15% below the previous window. In 48 runs of eight hours, false drops went from 20 to 7 with totals 15 s apart, and from 20 to 0 with 20 s. An outage of 30% of the fleet was still found in 32 of 36 runs, and one of 18% in 15 instead of 19.
+
+## The same total of jobs, spent earlier
+
+At 2 jobs per second the policy needs 21 to 85% of the baseline's jobs until the target, so it can spend them faster. These are served models on the 18 development and confirmation cases, with validation, on seed 1. **The baseline stays at 2 jobs per second, so only the first row compares equal rates.** The other two stop 18 minutes after the target, and do not check the hold of two hours or the worst class.
+
+| The policy's job rate | Speed-up | Worst | Jobs until the target, over the baseline's | Cases above 1 |
+|---|---|---|---|---|
+| 2 per second | **2.78** | 1.26 | 0.21 to 0.85 | 0 |
+| 4 per second | 3.95 | 1.83 | 0.24 to 1.12 | 2 |
+| Its own default | 5.5 | 2.2 | 0.36 to 1.97 | 8 |
+
+FedBuff was not run or tuned at the higher rates.
+
+## What stands in the way of 4×
+
+1. **The job rate,** where slow devices have the same data as fast ones. Half of the lag is the wait for enough updates. With the policy's own rate, `residual-independent` went from 1.3 to 3.2, and `softmax` from 1.7 to 4.3. The one optimizer that gained there needs 13 to 38 times the permitted state, for 15% or less.
+2. **The slow devices' round trip,** where only they have some data. More jobs gain nothing: `convolution-correlated` takes 96, 95 and 103 minutes at the three rates, and `forecaster-correlated` 114, 110 and 112. That is under three round trips of about 40 minutes. `autoencoder-all_slow` takes 164 to 184 minutes, or about four. Only shorter jobs can change that, and the benchmark switches deadlines off.
+3. **The gate without losses.** With its later changes, and at one or two times the share of probes, seven cases were served 1 to 24% after their candidates, and `autoencoder-correlated` and `forecaster-correlated` 24 to 95%.
+4. **The validation of heavy-tailed losses.** In `gated-mostly_slow`, the gate accepted nothing from minute 113 to 400, while the candidates fell to 0.041 against a served 0.0565. Several of those trials showed a gain of 2 to 3.2 standard errors, but the bound stays at 3.3 and validation trials are not pooled. The case ended 3% above the baseline, after 32% below in an earlier build. It is not fixed.
+
+The coordinator's own waits are not among them: versions of 4 updates instead of 32 gained 2%.
