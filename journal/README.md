@@ -12,6 +12,7 @@ Each file records one design decision: the problem, every option with its number
 - [Where fleet time goes](where-fleet-time-goes.md)
 - [The time of a step with 5 million values](step-time.md)
 - [Uploads between distant sites](sites.md)
+- [Stalls of the gate, and the first minutes of an outage](gate-stalls.md)
 - [Status while a node is silent](prompt-status.md)
 - [A second model](second-model.md)
 - [A threshold for each served version](thresholds.md)

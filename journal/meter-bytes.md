@@ -22,7 +22,7 @@ The last figure, 18 MB against a goal of 10, was extrapolated from 36 hours of r
 
 From day 4 the full fleet used 0.19 MB a day, which extrapolates to 6.6 MB. The mean thus met the goal before any change here, and the defaults are unchanged. The busiest meters exceed it; only a cap bounds them.
 
-Under 2 MB the final loss was 6.0, 5.2 and 3.8% above the uncapped one. 90% of the meters had, at each day's end, a model that was still served at most 6 days earlier, and 99% at most 8. But a new model needs the gate's acceptance: at 18,000 meters it accepted none from day 6 to day 29, against at most 8 days without the cap. The cause was not investigated.
+Under 2 MB the final loss was 6.0, 5.2 and 3.8% above the uncapped one. 90% of the meters had, at each day's end, a model that was still served at most 6 days earlier, and 99% at most 8. But a new model needs the gate's acceptance: at 18,000 meters it accepted none from day 6 to day 29, against at most 8 days without the cap. [The cause](gate-stalls.md#weeks-without-an-acceptance) is not the cap.
 
 ## Compact inference weights
 

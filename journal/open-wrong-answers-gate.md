@@ -6,7 +6,7 @@
 |---|---|---|
 | +8% on `gated-mostly_slow`, with validation | Fixed | `tests/serving/test_loss_tails.py` |
 | +7% on `appliance-outage`, and +21% with probes | Fixed for declared cohorts and labels | `tests/serving/test_outage_start.py` |
-| The same outage without either | Two fixes failed | Below |
+| The same outage without either | Two fixes failed; a later one covers large fleets | Below, and [the drop of check-ins](gate-stalls.md) |
 | Outage of a region of a few devices | Two fixes failed | Below, and [the census](census.md#small-regions) |
 | +37% with a wrong weight decay and no losses | Fixed in 39 of 40 seeds | `test_smaller_gain_of_the_others_counts_only_if_losses_can_refute_it` |
 | Local Adam without losses | Undecidable | `test_signs_of_gradients_without_losses_cannot_decide` |
