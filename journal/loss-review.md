@@ -88,6 +88,8 @@ The last rule but one was kept. With precise losses it refused the majority's co
 | Nothing further is served while the cohort is away | 1.035, 1.050: its return released the oldest candidate |
 | Nothing is queued either, until half an hour after its return (kept) | 1.004, 1.000 |
 
+**A trial without a finding.** On `convolution-all_slow`, a trial of two models that differed by 1% ended `not_better` at a score of -0.1. That ended the trust, and nothing was served for 50 minutes. A refusal with a score between -2 and 2 now leaves the trust as it is, unless the level may have risen. The time to the loss of hour 2 went from a miss to 1.33 times the ungated one. The rule was written after reading that run of the delay benchmark, so the run is no independent evidence for it.
+
 ## Lag under a drift
 
 A drift raises the ordinary losses as a fault does, so they serve little. The figures are the served loss over the ungated one, in the drift tests of `test_serving.py`.

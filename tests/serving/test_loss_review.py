@@ -92,6 +92,17 @@ def test_losses_of_earlier_versions_do_not_hide_those_of_the_candidate(
     assert (fleet.state.inference_version == version) == is_served
 
 
+@pytest.mark.parametrize(
+    ("reason", "slope_score", "expected"),
+    [("not_better", -0.1, True), ("not_better", -4.0, False), ("worse", 0.0, False)],
+)
+def test_only_a_trial_without_a_finding_keeps_the_trust(fleet, reason, slope_score, expected):
+    gate = fleet.state.gate
+    loss_review.record_reports(fleet.state.metadata, [(0, 1.0, gate.loss_level.reference)] * 200)
+    decision = replace(gate.decisions[-1], reason=reason, slope_score=slope_score)
+    assert loss_review.is_trial_undecided(gate, decision) == expected
+
+
 def test_losses_serve_nothing_after_a_rollback_until_a_trial_gains(fleet):
     fleet.roll_back(fleet.state.versions[fleet.state.inference_version])
     assert fleet.state.gate.list_retained() == []

@@ -22,12 +22,13 @@ from fedpace.serving.loss_level import (
     record_losses,
 )
 from fedpace.serving.review import get_departure_seconds
-from fedpace.serving.state import Candidate, Comparison, LossLevel, QueuedCandidate
+from fedpace.serving.state import Candidate, Comparison, LossLevel, QueuedCandidate, ServingGate
 
 # A candidate waits for this many losses on later versions. The census gets that time too.
 _LATER_LOSS_COUNT = 32
 # Their mean, over at least this many, shows no rise within this many standard errors.
 _MIN_LEVEL_COUNT, _LATER_NORMAL_VALUE = 8, 1.0
+_UNDECIDED_SCORE = 2.0  # In standard errors. Faulty firmware gives significant slopes.
 # Candidates are this share of the level's age apart, which limits the devices' downloads.
 _INTERVAL_SHARE, _MAX_QUEUE_LENGTH = 1 / 32, 4
 
@@ -35,6 +36,19 @@ _INTERVAL_SHARE, _MAX_QUEUE_LENGTH = 1 / 32, 4
 def trust_losses(metadata: Metadata) -> None:
     """Let the losses serve candidates until the level's age has doubled."""
     metadata.serving.trust_end_seconds = metadata.time_seconds + _get_age_seconds(metadata)
+
+
+def is_trial_undecided(gate: ServingGate, decision: Decision) -> bool:
+    """Return whether neither a trial's slopes nor the level show a change.
+
+    That refutes nothing, so the trust and the baseline remain.
+    """
+    return (
+        decision.reason == DecisionReason.NOT_BETTER
+        and abs(decision.slope_score) < _UNDECIDED_SCORE
+        and decision.time_seconds < gate.trust_end_seconds
+        and is_rise_excluded(gate.loss_level)
+    )
 
 
 def get_baseline(metadata: Metadata) -> Candidate:

@@ -108,7 +108,8 @@ def review_trial_if_due(state: LedgerState, evidence: Evidence) -> None:
     decision = _end_trial(metadata, trial, review.reason, review)
     _learn_from_trial(gate, trial, decision, review)
     if decision.reason != DecisionReason.ACCEPTED:
-        gate.baseline, gate.trust_end_seconds = None, 0.0
+        if not loss_review.is_trial_undecided(gate, decision):
+            gate.baseline, gate.trust_end_seconds = None, 0.0
         return
     if fleet.has_losses and (review.has_slope_gain or gate.baseline is not None):
         loss_review.trust_losses(metadata)
