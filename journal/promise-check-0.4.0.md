@@ -47,3 +47,39 @@ Check 44 was wrong three times at first. A rejected candidate's sums can have fe
 | Rolling upgrades | `tests/compatibility` |
 
 The checks take the first three nodes for the voters when they decide whether a quorum was lost. With more nodes and after a replacement, they can therefore excuse a stall wrongly, or report one wrongly.
+
+## After the last changes, on separate machines
+
+By a tester (a model) who wrote none of the product. No guarantee was added since `0998d574`. The changes below could break existing ones, or promise something in the manual.
+
+| Change | Promises at risk | Evidence |
+|---|---|---|
+| Nodes without a vote read records from the voters' memory | 1 to 4, 6, 10, 19, 38 | The histories, in which three of six nodes have no vote |
+| A check-in no longer waits for the census's job record | 10, 28, 29 | The histories |
+| Elections, and the removal of a member | 16, 33, 37 | The histories |
+| Routine commands wait up to 8 s for a late version | 5, 16, 18, 41 | The history with administrators |
+| A step asks only the faster holders, and rounds updates in the cache | 1, 7 | Replays of the [benchmarks](where-time-goes.md); six nodes are too few for the first |
+| A large fleet's seal holds only changed rows | 3, 7, 22 | Four nodes with 8 million devices: after two such seals, the killed publisher restarted, the counts agreed, and the last 23 versions replayed. No late retry was sent |
+| A returned site gets its vote back in about a minute | The manual | Timed in the histories |
+| New rules of the gate | M3, 45 | Not checked here: the recorder's updates are noise |
+
+Six nodes of four cores ran in the domains a, b, c, a, b, c, 80 ms apart. `tests.faults.external` recorded 150 sessions/s for ten minutes from a seventh machine, which also replayed the export. Each history had ten faults:
+
+- power losses of each site, for 12, 12 and 45 s;
+- three partitions of a site for 20 s, two of them one-way;
+- a pause of a site for 15 s;
+- two power losses of all nodes;
+- the destruction of the publisher's machine, a voter.
+
+### Before the freeze
+
+**No acknowledged update was lost, and no answer was wrong.** Guarantees of availability failed.
+
+| Commit, commands | Acknowledged | Finding | Result |
+|---|---|---|---|
+| `35929755`, administrators | 73,975 | **5, 16:** no version for 22.6 s after the voter's loss, and no applied update for 19 s during a site's. Steps took 2 to 2.5 s, and commands voided each one. The first guess blamed label changes; settings, channels and voters void a step | Routine commands now wait for a late version |
+| | | **16, 26, 33:** site a was paused 38 s after site c's return, while it still had two votes. Service stopped for 16 s | The manual now states that limit. **The later histories pause site a before site c's long loss,** and wait for the vote |
+| | | **33, 37:** one node acknowledged nothing for 3.8 s after the voter's loss | Not explained. A fix of split votes followed |
+| | | 16: the destroyed node did not serve again | A mistake in the fault list. In later histories it returns with an empty disk |
+| `18098912`, operator | 61,747 | 33, 37: 80 reports of gaps over 3 s | All but one lie in the operator's own pauses of uploads, which these two checks do not excuse. No scenario combines them, and the checks are unchanged |
+| | | 33: a node that resumed after its pause answered check-ins at once, and its first upload 3.2 s later | Open |
