@@ -1,6 +1,6 @@
 # Where a cycle's CPU time goes
 
-**An embedded node on 8 cores went from 3,150 to 3,610 cycles/s, 5.3× Flower. The goal of 10× is missed, and so are those for two connections and three nodes.** [An earlier entry](worker-cpu.md) has the first attempt.
+**An embedded node on 8 cores went from 3,150 to 3,610 cycles/s, 5.3× Flower, and three nodes from 2,620 to 3,100. The goal of 10× is missed, and so are those for two connections and three nodes.** [An earlier entry](worker-cpu.md) has the first attempt.
 
 ## The profile
 
@@ -9,26 +9,26 @@ python experiments/cycle_profile.py --server-cpus 8 --processes 20 --concurrency
 python experiments/cycle_profile.py --nodes 3 --server-cpus 12 --processes 20 --concurrency 1000
 ```
 
-It samples the servers' cores with `perf`, the kernel included, on an idle 32-core AMD EPYC VM with Python 3.11.7 and OpenSSL 3.0. Sampling costs about a tenth of the rate. Each column is the run of three with the least steal time. Columns are from different VMs, which differ by up to 15%.
+It samples the servers' cores with `perf`, the kernel included, on an idle 32-core AMD EPYC VM with Python 3.11.7 and OpenSSL 3.0. Rates under it were about a tenth lower. Each column is the run of three with the least steal time. Columns are from different VMs, which differ by up to 15%.
 
-| CPU-µs per cycle | Embedded, before (b00d31c5) | Three nodes, after (d1a6bd0b) | Roofline, embedded | How the roofline was counted |
-|---|---|---|---|---|
-| Interpreter, event loop and parser in the workers | 753 | 908 | About 10 | Parsing three heads in compiled code |
-| OpenSSL, apart from AES and SHA-256: mostly the handshake | 615 | 640 | 210 | Its three necessary P-256 operations |
-| `malloc`, locks and the rest of libc, mostly for OpenSSL | 155 | 191 | 0 | |
-| TCP in the kernel; on loopback, both ends' packets | 354 | 538 | 50 | 270 KB on an open connection, timed alone |
-| Record encryption | 118 | 274 | 72 | AES-GCM on 270 KB, timed alone |
-| SHA-256 and XXH3 | 73 | 86 | 65 | SHA-256 of 100 KB; the protocol fixes the algorithm |
-| Copies in user space | 47 | 85 | 3 | One copy |
-| Decoding, finiteness and norm | 44 | 44 | 15 | One cast and one dot product |
-| Other system calls; wake-ups | 58; 33 | 95; 75 | 0 | |
-| Direct write and fsync | 26 | 60 | 19 | In a segment of ten |
-| Page faults | 2 | 6 | 0 | |
-| Sums, with their read | 280 | 226 | 127 | A compiled kernel, in a node |
-| Ledger and step processes | 207 | 453 | | |
-| etcd | | 267 | | |
-| Idle, and kernel threads | 62 | 491 | | |
-| **Total** | **2,827** | **4,439** | **About 570** | |
+| CPU-µs per cycle | Embedded, before (b00d31c5) | Embedded, after (342d7a24) | Three nodes, after (d1a6bd0b) | Roofline, embedded | How the roofline was counted |
+|---|---|---|---|---|---|
+| Interpreter, event loop and parser in the workers | 753 | 732 | 908 | About 10 | An estimate for three heads in compiled code |
+| OpenSSL, apart from AES and SHA-256: mostly the handshake | 615 | 547 | 640 | 210 | The sampled share of its three necessary P-256 operations |
+| `malloc`, locks and the rest of libc, mostly for OpenSSL | 155 | 147 | 191 | 0 | |
+| TCP in the kernel; on loopback, both ends' packets | 354 | 313 | 538 | 50 | 270 KB on an open connection, timed alone |
+| Record encryption | 118 | 103 | 274 | 72 | AES-GCM on 270 KB, timed alone |
+| SHA-256 and XXH3 | 73 | 79 | 86 | 65 | SHA-256 of 100 KB; the protocol fixes the algorithm |
+| Copies in user space | 47 | 44 | 85 | 3 | One copy |
+| Decoding, finiteness and norm | 44 | 41 | 44 | 15 | An estimate for one cast and one dot product |
+| Other system calls; wake-ups | 58; 33 | 58; 36 | 95; 75 | 0 | |
+| Direct write and fsync | 26 | 25 | 60 | 19 | In a segment of ten |
+| Page faults | 2 | 1 | 6 | 0 | |
+| Sums, with their read | 280 | 222 | 226 | 127 | A compiled kernel, in a node |
+| Ledger and step processes | 207 | 197 | 453 | | |
+| etcd | | | 267 | | |
+| Idle, and kernel threads | 62 | 24 | 491 | | |
+| **Total** | **2,827** | **2,567** | **4,439** | **About 570** | |
 
 The roofline's transfers, write and sums are those of the earlier study, whose total of 780 includes OpenSSL's whole handshake. The page cache is not involved, page faults are gone, and the disk costs 1%. So preallocated files, another digest and fewer passes over the payload have little to gain, and were not built.
 
@@ -82,7 +82,7 @@ NumPy's default buffer made the tiles' multiplication slow: 159 against 128 µs 
 
 ### Segments
 
-A replicated segment has about three times an embedded one's fixed cost, but its interval followed the same rule. It is now three times as long, up to 80 ms. Below 57 uploads/s per worker, the floor of 10 ms applies as before.
+A replicated segment has three writes instead of one, but its interval followed the same rule. It is now three times as long, up to 80 ms. Below 57 uploads/s per worker, the floor of 10 ms applies as before.
 
 ## Result
 
@@ -96,10 +96,20 @@ Alternating runs of `throughput --server-cpus 8 --processes 20 --concurrency 100
 | Two connections, cycles/s | 2,147, 2,433, 2,343 | 2,560, 2,594, 2,589 |
 | CPU-µs | 3,693, 3,280, 3,397 | 3,103, 3,073, 3,077 |
 
+| `--nodes 3 --server-cpus 12`, on another VM | 0998d574 | 342d7a24 |
+|---|---|---|
+| Cycles/s | 2,642, 2,622, 2,078 | 3,101, 3,311, 2,782 |
+| CPU-µs | 4,320, 4,371, 5,312 | 3,613, 3,448, 4,003 |
+| Of that, the ledger processes | 505, 520, 690 | 391, 362, 459 |
+| Cycle p99, s | 0.73, 0.71, 0.87 | 0.55, 0.51, 0.61 |
+
+The older commit's third run had much steal time.
+
 ## What failed
 
 - **Rounding each update while it is in the cache** (111f8115) gained 10% alone, and nothing in a node.
 - **Grouping handshakes and sends within an iteration,** for the caches. Single runs suggested 7%. With the variants alternating every 0.4 s in one process, a cycle took 1,741 µs; 1,713 without the wait for a ClientHello that has arrived; 1,803 with deferred sends too; and 1,691 with iterations of 30 ms.
+- **Leaving a short backlog in the kernel,** so that no worker queues connections while another is idle (`experiments/shared_backlog.patch`). Three nodes carried 3,217, 2,764, 1,695 cycles/s with it, and 2,984, 1,563, 2,063 without, on a VM too noisy to tell. It would also delay every connection under overload by up to 0.4 s.
 - **glibc's `mxfast=0` and `tcache_count=500`.** libc's share did not change.
 
 ## The load generator
@@ -111,4 +121,4 @@ Alternating runs of `throughput --server-cpus 8 --processes 20 --concurrency 100
 
 ## What stands in the way
 
-10× Flower allows about 1,200 µs. OpenSSL, libc, TCP and encryption alone take about 1,000 without the profiler, and no library that was tried is more than 6% cheaper. The interpreter's 700 are about 330 calls of Python functions, of which the costliest has 3% of a worker's time.
+10× Flower allows about 1,200 µs. OpenSSL, libc, TCP and encryption alone take about 1,000 without the profiler, and no wheel that was tried is more than 6% cheaper. [A newer runtime](worker-cpu.md#a-newer-runtime) helps Flower more. The interpreter's 700 are about 330 calls of Python functions, of which the costliest has 3% of a worker's time.
