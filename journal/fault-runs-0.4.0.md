@@ -245,9 +245,35 @@ Sixteen more ran on `0998d574`, with 0 to 17% steal time:
 - **Failed:** `sites.distant`, check 33, at 5% steal time. A site's loss stopped acknowledgements for 10.4 s, against a limit of 3 s.
 - **Stopped** by an outer timeout: `successive_losses`.
 
-**Without a result,** for lack of cores and time: `archive`, `every_failpoint.cleanup`, `failed_writes.cluster`, `administration.voters`, `full_log_disk`, `firewalls.coordinator` and `erasure`.
+**Without a result** at that time: `archive`, and the scenarios [below](#runs-of-the-voters-author).
 
 `long_history` ran on `30511f1e` for 840 s of its 7,200, without steal time: 4 faults, 70,749 acknowledged updates, 12,515 versions and no violation. From the second fifth of the versions to the last, each node's memory grew by at most 3%.
+
+### Runs of the voters' author
+
+Every run of that author (a model) is listed. `administration.voters` had its six cores. All others had three, although `sites.distant`, `voters.six_losses`, `successive_losses` and `twelve_nodes` are specified for six. *Gap* is the longest time without an acknowledgement at a node that no fault had hit, where the limit of 3 s applies.
+
+| Source | Scenario | Seed | Steal time | Acknowledged | Gap, s | Result |
+|---|---|---|---|---|---|---|
+| `0998d574` | `full_log_disk` | 1 | 1% | 28,188 | | Passed |
+| `0998d574` | `firewalls.coordinator` | 1 | 5% | 23,187 | | Passed |
+| `0998d574` | `every_failpoint.cleanup` | 1 | 0% | 13,986 | | Passed |
+| `0998d574` | `failed_writes.cluster` | 1 | 1% | 41,112 | | **Failed** 12: 2.0% of the check-ins. The first timed out 2 s after the author had started a second cluster and tests on the same cores |
+| `0998d574` | `erasure` | 1 | 4% | 30,253 | | Passed |
+| `0998d574` | `sites.distant` | 1 | 6% | 12,605 | 1.2 | Passed. [Its earlier stall](voter-membership.md#a-removal-stalled-the-ledger) depends on when a buffer fills |
+| `cf54a5ec`, with closed streams | `sites.distant` | 1 | 5% | 13,466 | 3.8 | **Failed** 33, by [three split votes](sites.md#split-votes) |
+| Also, the pause after a split vote | `sites.distant` | 1 | 0% | 12,359 | 1.2 | Passed |
+| The same | `voters.six_losses` | 1 | 1% | 15,827 | 1.1 | Passed |
+| `18fee0cd`, with the jobs' shared ticks | `successive_losses` | 1 | 1% | 7,797 | | Passed, in 7.4 minutes |
+| `14ac1787` | `administration.voters` | 1 | 0% | 14,757 | 1.1 | Passed |
+| `1c7f2f41` | `failed_writes.cluster` | 1 | 1% | 41,813 | | Passed, alone on its cores |
+| `1c7f2f41` | `twelve_nodes` | 1 | 4% | 4,046 | | Passed |
+| `1c7f2f41` | `sites.distant` | 2 | 2% | 12,675 | 2.3 | Passed |
+| `1c7f2f41` | `sites.distant` | 3 | 5% | 12,753 | 1.2 | Passed |
+| `1c7f2f41` | `sites.distant` | 4 | 0% | 11,833 | 1.5 | Passed |
+| `2e92db1b` | `sites.distant` | 5 | 1% | 12,202 | 1.3 | Passed |
+
+`voters.six_losses` had reported stalls of up to 53 s. That is about the time between two losses: the report counted the voters that were still lost among the healthy nodes. Check 37 never did, and its limit of 3 s held. The report now omits a node whose earlier fault is still open.
 
 ### The reproduction scripts of earlier releases' bugs
 
