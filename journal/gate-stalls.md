@@ -112,3 +112,15 @@ The first trial takes 10 to 18 minutes, because a lost request looks like a slow
 |---|---|---|
 | Skewed batch normalization without any loss | Slopes alone accept no model with running statistics | The peak fell from 2.10 to 1.00, but an untrained model stayed at its initial loss instead of 0.29 of it |
 | Most devices lose while the mean gains far more | No gain justifies a cost to the median device | A rare class was never served, in `test_rare_class_is_served_although_it_multiplies_a_median_loss_near_zero` |
+
+## A heavy-tailed loss
+
+`gated` with validation stalls with and without these changes. The policy and the probes changed between the columns too.
+
+| Seed | Longest time without an acceptance in six hours, before | After | Final loss, before | After |
+|---|---|---|---|---|
+| 1 | 106 minutes | 247, and still open | 0.040 | 0.057 |
+| 2 | 131 | 193, and still open | 0.038, **9% above an earlier served one** | 0.045 |
+| 3 | 159 | 185 | 0.041 | 0.035 |
+
+Consecutive trials are pooled by their sample sizes, so one with an error of 220% raised the pooled error threefold, and later trials remove it only slowly. Weights by the inverse variance would favour samples that lack the large losses. Nothing was changed.
