@@ -47,7 +47,7 @@ Four runs of `bearing` and `gated`, and six of a quadratic task with normalized 
 | Slopes rescaled to norms proportional to the root of the loss must rule out 3% at one standard error (kept) | 5 | 12 | 199 |
 | Both | 7 | 9 | 200 |
 
-The larger sample was my first guess. It does not help, because the error is a bias.
+The larger sample was my first guess. It does not help, because the error is a bias. With all of the rules here, the first three hours of that `feeder_voltage` run peak at 1.003; its trials differ, so that does not isolate this rule.
 
 ## A cluster that shrinks along the line
 
@@ -65,3 +65,16 @@ A cluster that stands out in no arm still passes; one of the five saved harmful 
 ## Why the goals for the delay are missed
 
 No report shows a slow device's data before its first job ends. A trial accepts once about 88% of the first jobs have ended, which took 34 minutes in the fleet `independent` and 54 in `mostly_slow`. In `all_slow`, the first update takes 20 minutes and its probes 40 more, and each later candidate waits about 27 minutes for its first losses. Probes are now reviewed after every 24th of a trial's duration instead of every 8th; that was not measured by itself. The remaining delay could be cut only by overlapping trials, or by serving before the slow devices have answered.
+
+## Results
+
+Each is one run of the benchmark. The first column precedes the strata by latency, and served a harmful first model on `convolution-correlated`.
+
+| Benchmark | Before the strata | With them | These rules | And [trust after an undecided trial](loss-review.md#the-reference) |
+|---|---|---|---|---|
+| `benchmarks.validation delay --no-deadlines`, probes | 1.44 | 1.53 | 1.63 | 1.45 |
+| Its first gains, in minutes | 39 to 84 | | 39 to 93 | 39, 57, 66, 93 |
+| `benchmarks.validation faults --hours 5`: peaks above 1.05, of 120 | 1, at 1.078 | | | 1, at 1.081 |
+| The next highest peak | 1.018 | | | 1.048 |
+
+The run at 1.081 is the held-out `siamese-1` with seed 22, reversed updates and a seventh of the losses. A trial of 31 probes accepted it as harmless at a score of -1.2, 18 minutes after the fault. No rule was changed for it, and it peaks at 1.043 with Haswell's BLAS kernels. The four next peaks, 1.035 to 1.048, also have reversed updates and few or no losses. Whether these rules made such peaks likelier was not measured.

@@ -1,9 +1,12 @@
-"""The goals for the delay of the served model without validation, in a fleet of 5,000 devices."""
+"""The goals for the delay of the served model without validation."""
 
 import pytest
 
+from benchmarks.policy.suite.catalog import list_cases
+from fedpace.files.toml_files import apply_assignments
 from fedpace.ledger.settings import Settings
 from fedpace.simulation.scenario import Distribution
+from fedpace.simulation.virtual.engine import run_simulation
 from tests.policy.properties.fleets import (
     UNGUARDED,
     create_cohort,
@@ -40,3 +43,18 @@ def test_gate_delays_a_fleet_of_slow_devices_by_at_most_30_percent():
     ungated, gated = (simulate_losses(cohorts, 1.5, item) for item in (UNGUARDED, Settings()))
     target = ungated[45:].max()
     assert find_crossing_index(gated, target) <= 1.3 * find_crossing_index(ungated, target)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="fedpace-3 serves this case sooner")
+def test_pretrained_model_of_a_small_fleet_improves_as_fast_as_under_the_previous_policy():
+    (case,) = list_cases("development", "^embedding-4$")
+    fleet = ["duration_seconds=10800", "validation_share=0", "evaluation_interval_seconds=300"]
+    expected, actual = (
+        run_simulation(
+            apply_assignments(case.get_scenario(0), [*fleet, f'coordinator.policy.name="{name}"']),
+            task=case.create_task(0),
+            evaluate_training=False,
+        ).get_losses()[-1]
+        for name in ("fedpace-3", "fedpace")
+    )
+    assert actual <= 1.02 * expected
