@@ -29,3 +29,5 @@ The products are near the limit of one core, and float32 would not be exact. The
 Every run's weights and state had the same digest before and after. Models under a million values use no thread.
 
 Half of the remaining time is serial: the state's encoding, and elementwise passes over whole vectors. A version also needs its sums and writes 9 times the model, which took 1.8 to 4.8 s more [in a cluster](open-wrong-answers-policy.md#five-million-values), so **the goal of 3 s per version is probably still missed.**
+
+In one run of `python -m benchmarks throughput --server-cpus 4 --parameters 5000000 --duration 30 --rate 1 --devices 100 --processes 1 --float32`, an embedded node published 9 versions, and `verify` replayed them all. A whole version was not timed.

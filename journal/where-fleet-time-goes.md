@@ -61,7 +61,7 @@ Scores are speed-ups of candidates, from a float32 copy of the policy that was n
 | | Normalized rows and columns of the step; a step divided by variance^0.15; eight covariance samples | 8 | 2.61 | 2.61; 2.49; 2.62 |
 | All | The best of 9 factors in a regression over 160 runs: a radius that grows with the noise share, and momentum 0.78; seed 2 | 16 | 2.85 | 2.80, 2.82 |
 
-- **The quadratic model is the only gain,** 5 to 15%, on fleets whose devices have the same data and on `density`. It needs hundreds of model-sized vectors, where the state may have ten. With 16 it gains nothing. Two confirmation cases were among its six, and one setting diverged.
+- **The quadratic model is the only gain,** 5 to 15%, on fleets whose devices have the same data and on `density`. It needs hundreds of model-sized vectors, where the state may have ten. With 16 it gains nothing. Two confirmation cases were among its six, and one setting diverged. In the product, `deflate_step=128` at 1.5 times the radius took `density` from 2.90 to 3.72 and `clicks` from 1.36 to 1.67; the radius alone can explain the second.
 - **Wrong guess:** the first minutes' surplus looked wasted on an untrained model. It buys about 190 versions in nine minutes, and spending it later is slower.
 - **Wrong guess:** the regression promised 3.3 ± 0.8% and 2.4 ± 0.8% for its two factors. Neither held on another seed. An earlier design with 20 factors was too noisy to read, because runs diverged.
 - Twice the share of probes did not shorten the gate's delay in nine cases without losses.
