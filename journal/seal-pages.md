@@ -125,16 +125,28 @@ The changed rows are those of the unsealed updates, so the state machine tracks 
 |---|---|---|---|---|
 | Full | 3,066 | 4.1, 4.0, 3.6 | 3,006 | 4.1, 4.1, 3.6 |
 | Changed rows | 200, at most 221 | 0.39, 0.42, 0.45 | 3,683 | 5.0, 4.9, 5.2 |
+| Full, with a million updates and 18 seals per round | 3,105 | 3.5, 4.2, 3.9 | 3,006 | 3.3, 3.7, 4.3 |
+| Changed rows, the same | 300 to 324, at most 334 | 0.84, 0.83, 0.81 | 4,215 | 6.1, 5.7, 5.2 |
 
-Of the 200 MB, 27 are changed rows, 25 receipts, 34 the snapshot with the first block, 99 rewritten blocks and 15 labels. The capture stops the event loop for 0.05 s on average in both. The change was not run on real machines.
+Of the 200 MB, 27 are changed rows, 25 receipts, 34 the snapshot with the first block, 99 rewritten blocks and 15 labels. The capture stops the event loop for 0.05 s on average in both, and with a million updates for 0.13 s instead of 0.09. The change was not run on real machines.
 
 What it costs, and what is left:
 
-- A start reads more: 23% above, and at most about half of the device table.
+- A start reads 23 to 40% more. The changes are at most about half of the device table.
 - One extent with no intact copy now makes up to 32 consecutive snapshots unreadable. If the read-back before a trim finds one, the next seal is a full one, from memory. An export that has lost one needs an earlier snapshot, which a short retention may not have kept.
 - That read-back still covers the whole snapshot on each voter's own disk, as does the repair walk. The archive gets each extent once, but is read for each seal as before. Skipping reused extents would leave a lost one unnoticed.
 - With erasure, one seal per erasure interval (an hour) is full, or superseded rows would outlive their deadline. So is each publisher process's first. Seals from before erasure was turned on can hold rows that are up to 32 seals older.
 - Relabelling devices at random changes every label block, 480 MB.
+
+The fault scenarios have too few devices for blocks, so three ran with blocks of 128 rows and a rewrite factor of 0.5: seed 1, once each, on two shared cores at a load average of about 70.
+
+| Scenario | Result |
+|---|---|
+| `pruning`, 60 s | One fault and no violation, with up to 7 sets of changes |
+| `every_failpoint.writes` | No result: stopped after 330 s. No node had logged an error, with up to 14 sets |
+| `erasure` | **Failed.** 12 violations of guarantee 32, with payloads found about 86 s after their acknowledgement against 85 s allowed. The nodes also reported 16 copies of `model` extents as corrupt |
+
+The cause of that failure is not established, and there was no run without this change. The erase record that covers the three payloads shown came about 2 s after the search and 45 s late, after seven faults in the run, two of which killed all nodes. Each erase record waits for a read-back of its seal's extents, which the small blocks multiply. The corruption reports came about when the last versions expired, so a read of just erased weights is a guess.
 
 ## A seal after a takeover
 
