@@ -126,3 +126,23 @@ By a reviewer (a model) who wrote none of this change. Judged from reading; noth
 | The kinds `lose_voter` and `lose_domain` add guarantees 37 and 33 | Stricter, with two gaps. Without `--failure-domains`, check 33 silently omits its bound of 3 s. And both checks read only faults of exactly that kind, so `lose_domain_b` beside `lose_domain` is not checked |
 
 The [two histories](separate-machines-0.4.0.md#the-first-history) of that mode do not list guarantee 33, so they checked the loss of a site only by the common guarantees.
+
+## Existing tests that changed after `0998d574`
+
+By a reviewer (a model) who wrote none of these changes. Judged from reading. Changes of a path or signature, added cases and removed expected-failure marks are not listed. **No scenario's limit, timing, workload or seed changed.**
+
+| Change | Verdict |
+|---|---|
+| `cd462e9c`: a fault's stall omits the nodes of an earlier fault that is still open | Not weakened. Only `failover` bounds that stall, and its faults never overlap |
+| `test_sum_tree.py`: 96 nodes instead of 16 | As strict for the totals and the four faults. That a working holder stays in the plan is no longer promised, so the test requires that it is not marked slow |
+| The tree of sums needs 25 holders instead of 8 | **Less coverage**, although no scenario changed. The largest has 12 nodes, so only that unit test, with a mock for the calls, runs the tree |
+| `test_curl_walkthrough.py`: 9 steps instead of 10 | The guide lost its step on compact transfers, which the tests of the API and both clients cover |
+| The planner removes a silent voter after 15 s, not 10 s | A change of the product, which dropped the later wait of 5.5 s. Still asserted to 0.1 s |
+| `test_voter_manager.py` no longer expects `unblock_streams` | That function is deleted. A stricter test commits on real members during the removal |
+| `test_connections.py` prepares an empty response | Not weakened. The close is still injected, and the assertions are the same |
+| `test_device_tls.py` compares an unlimited handshake with a plain context's | As strict before OpenSSL 3.5. It now also asserts the selected context |
+| `test_workers.py` offers only `http/1.1` | Not weakened. The Python client asks for no ticket, and every other client must still resume |
+| `test_device_blocks.py` seals without reuse | Its original workload. `test_shared_blocks.py` covers pruning with reuse. No scenario has the 524,289 devices that reuse needs |
+| The request queue's and the gate's tests | Not weakened. Every earlier seed and limit remains, and four expected failures now pass |
+
+Three expected failures accept `pytest.fail.Exception`: two in `test_stale_data.py`, and one in `test_linked_models.py`. A timeout raises the same exception, so a hang there counts as the expected failure. A test that only sleeps confirmed that.
