@@ -61,3 +61,49 @@ def test_large_loss_is_absurd_only_if_it_is_far_from_all_valid_ones(
 ):
     pairs = create_pairs([1e-6] * 20 + large_losses)
     assert estimate_paired_losses(pairs, known_loss).estimate.report_count == expected_count
+
+
+class RareErrorDriver(GateDriver):
+    """Version 0 is untrained, version 1 has the mean loss 0.056, and later ones have 25% less.
+
+    With `has_heavy_tail`, one report in 20 has a misclassified row, and those hold 90% of the loss.
+    Each model's loss has independent exponential noise.
+    """
+
+    def __init__(self, has_heavy_tail, seed):
+        super().__init__(create_validators(2000), None, seed=seed)
+        self._has_heavy_tail = has_heavy_tail
+
+    def compute_losses(self, validator, trial):
+        generator, scale = self._generator, 1.0
+        if self._has_heavy_tail:
+            scale = generator.expovariate(1 / (18.1 if generator.random() < 0.05 else 0.1))
+        return [
+            (0.056 if version == 1 else 0.042) * scale * generator.expovariate(1)
+            if version
+            else generator.gauss(3, 0.1)
+            for version in (trial.served_version, trial.candidate.version)
+        ]
+
+
+_HEAVY_TAIL = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the pooled mean's standard error hides the gain"
+)
+
+
+@pytest.mark.parametrize(
+    "has_heavy_tail",
+    [pytest.param(False, id="light_tail"), pytest.param(True, id="heavy_tail", marks=_HEAVY_TAIL)],
+)
+def test_gain_of_25_percent_is_served_within_36_versions(has_heavy_tail):
+    """The versions are five minutes apart. With a heavy tail, 5 of these 12 seeds serve none."""
+    for seed in range(12):
+        driver = RareErrorDriver(has_heavy_tail, seed)
+        driver.run_trial(600)
+        while driver.metadata.inference_version == 1 and driver.metadata.version <= 36:
+            driver.run_fleet(301, check_in_seconds=1, version_seconds=300)
+        reasons = {item.reason for item in driver.gate.decisions}
+        # `pytest.fail` raises no AssertionError, so the xfail mark does not cover other causes.
+        if driver.served_versions[:2] != [0, 1] or not reasons <= {"accepted", "not_better"}:
+            pytest.fail(f"seed={seed}: served_versions={driver.served_versions}, reasons={reasons}")
+        assert driver.metadata.inference_version > 1, f"seed={seed} still serves version 1"
