@@ -124,3 +124,28 @@ The first trial takes 10 to 18 minutes, because a lost request looks like a slow
 | 3 | 159 | 185 | 0.041 | 0.035 |
 
 Consecutive trials are pooled by their sample sizes, so one with an error of 220% raised the pooled error threefold, and later trials remove it only slowly. Weights by the inverse variance would favour samples that lack the large losses. Nothing was changed.
+
+### Why the pooled test does not accept
+
+**Wrong guess: that the pool loses evidence.** Decisions record the estimate with large reports limited, but the pool uses the unlimited mean. The concentration was above its threshold, and the pooled bound is 2.2 standard errors at any strictness. Recomputing the longest stall of each seed from its reports shows that no decay or reset is the cause:
+
+| Seed | Trials | With a limited gain; an unlimited one | Best pooled score, unlimited: decay 0.9; none | Limited, decay 0.9 |
+|---|---|---|---|---|
+| 1 | 30 | 23; 13 | -1.6; -1.5 | -4.8 |
+| 2 | 33 | 32; 19 | -1.8; -1.9 | -5.6 |
+| 3 | 33 | 23; 18 | -1.9; -1.8 | -5.0 |
+
+Three quarters of the reports have only four rows, and their differences have a standard deviation of 0.14 to 0.18, against a mean loss of 0.05. The pooled standard error is therefore 6 to 12% of the loss at the end of a stall. On all validation rows, the candidates of seeds 2 and 3 gained at most 20%, and under 10% in the first 80 minutes. The limited estimate cannot decide alone, since it hides a rise of the few large losses.
+
+Seed 1 is only partly explained. Its reports pooled to -0.0001 ± 0.0033, but at minutes 198, 234 and 270 the change on all validation rows was -0.010, -0.013 and -0.013, and on each device's first four rows -0.004, -0.010 and -0.012. Chance and a bias of the sample were not told apart.
+
+Three changes were tried, each alone, on seeds 1 to 3 for six hours. The served loss was sampled every nine minutes. The last column is `HeavyTailDriver(1.03, seed)` of `tests/serving/test_loss_tails.py` on 70 seeds, in which every candidate is worse.
+
+| Change | Longest time without an acceptance, in minutes; + is still open | Mean served loss after two hours | Final loss | Largest rise | Harmful runs above +5%; the worst |
+|---|---|---|---|---|---|
+| None | 247+, 193+, 185 | 0.0565, 0.0485, 0.0473 | 0.057, 0.045, 0.035 | 0 | 5; +9% |
+| The pool is rescaled when its unit, `mean_loss`, falls | 247+, 193+, 85 | 0.0565, 0.0485, 0.0470 | 0.057, 0.045, 0.038 | 3% | Not run |
+| A pooled bound of 1.5 | 149+, 81, 155+ | 0.0475, 0.0413, 0.0459 | 0.048, 0.038, 0.043 | **12%** | 7; +9% |
+| Up to four times the validations, in proportion to a concentration above 4 | 184, 172+, 110 | 0.0533, 0.0453, 0.0471 | 0.040, 0.042, **0.041** | 0 | 6; **+70%** |
+
+**None was shipped.** The last one used 23 to 53% more reports, and passed `tests/serving` and the property tests of unequal and unrepresentative losses. It still stalls for three hours, and the expected-failure test still fails. The cause of its one run at +70% was not examined.

@@ -87,6 +87,6 @@ FedBuff was not run or tuned at the higher rates.
 1. **The job rate,** where slow devices have the same data as fast ones. Half of the lag is the wait for enough updates. With the policy's own rate, `residual-independent` went from 1.3 to 3.2, and `softmax` from 1.7 to 4.3. The one optimizer that gained there needs 13 to 38 times the permitted state, for 15% or less.
 2. **The slow devices' round trip,** where only they have some data. More jobs gain nothing: `convolution-correlated` takes 96, 95 and 103 minutes at the three rates, and `forecaster-correlated` 114, 110 and 112. That is under three round trips of about 40 minutes. `autoencoder-all_slow` takes 164 to 184 minutes, or about four. Only shorter jobs can change that, and the benchmark switches deadlines off.
 3. **The gate without losses.** With its later changes, and at one or two times the share of probes, seven cases were served 1 to 24% after their candidates, and `autoencoder-correlated` and `forecaster-correlated` 24 to 95%.
-4. **The validation of heavy-tailed losses.** In `gated-mostly_slow`, the gate accepted nothing from minute 113 to 400, while the candidates fell to 0.041 against a served 0.0565. Several of those trials showed a gain of 2 to 3.2 standard errors, but the bound stays at 3.3 and validation trials are not pooled. The case ended 3% above the baseline, after 32% below in an earlier build. It is not fixed.
+4. **The validation of heavy-tailed losses.** In `gated-mostly_slow`, the gate accepted nothing from minute 113 to 400, while the candidates fell to 0.041 against a served 0.0565. Several of those trials showed a gain of 2 to 3.2 standard errors, but only with large reports limited. [The pooled unlimited mean](gate-stalls.md#why-the-pooled-test-does-not-accept) showed none. The case ended 3% above the baseline, after 32% below in an earlier build. It is not fixed.
 
 The coordinator's own waits are not among them: versions of 4 updates instead of 32 gained 2%.
