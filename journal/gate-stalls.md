@@ -135,7 +135,7 @@ Consecutive trials are pooled by their sample sizes, so one with an error of 220
 | 2 | 33 | 32; 19 | -1.8; -1.9 | -5.6 |
 | 3 | 33 | 23; 18 | -1.9; -1.8 | -5.0 |
 
-Three quarters of the reports have only four rows, and their differences have a standard deviation of 0.14 to 0.18, against a mean loss of 0.05. The pooled standard error is therefore 6 to 12% of the loss at the end of a stall. On all validation rows, the candidates of seeds 2 and 3 gained at most 20%, and under 10% in the first 80 minutes. The limited estimate cannot decide alone, since it hides a rise of the few large losses.
+Three quarters of the reports have only four rows, and their differences have a standard deviation of 0.14 to 0.18, against a mean loss of 0.05. The pooled standard error is therefore 6 to 8% of the loss at the end of a stall. On all validation rows, the candidates of seeds 2 and 3 gained at most 20%, and at most about 10% in the first 80 minutes. The limited estimate cannot decide alone, since it hides a rise of the few large losses.
 
 Seed 1 is only partly explained. Its reports pooled to -0.0001 ± 0.0033, but at minutes 198, 234 and 270 the change on all validation rows was -0.010, -0.013 and -0.013, and on each device's first four rows -0.004, -0.010 and -0.012. Chance and a bias of the sample were not told apart.
 
