@@ -32,6 +32,8 @@ _NORM_NORMAL_VALUE = 2.2
 # The same for a cluster with this share of slow devices. A wrong weight decay has a ratio of 1.4.
 _MIN_SLOW_SHARE, _SLOW_VALID_RATIO, _SLOW_NORMAL_VALUE = 2 / 3, 1.8, 1.0
 _MAX_RESCALING_RATIO = 10.0
+# That the served arm has no member of a cluster by chance, and the bound on the others' gain.
+_ABSENCE_PROBABILITY, _REST_NORMAL_VALUE = 0.02, 2.0
 
 
 def list_losses(responses: Sequence[Response]) -> list[ArmValue]:
@@ -48,7 +50,9 @@ def estimate_arm_slopes(arms: Sequence[Sequence[Response]]) -> SlopeChange | Non
     if (slopes := estimate_slopes(values)) is None or slopes.mean.value >= 0:
         return slopes
     has_losses = 2 * sum(len(list_losses(arm)) for arm in arms) >= sum(map(len, arms))
-    masks = _find_favouring_minority(values, has_losses)
+    if not has_losses and _is_cluster_absent_when_served(values):
+        return slopes
+    masks = _find_favouring_minority(values, is_widened=not has_losses)
     pairs = [list(zip(arm, mask, strict=True)) for arm, mask in zip(arms, masks, strict=True)]
     cluster = [item for arm in pairs for item, is_member in arm if is_member]
     others = [[item for item, is_member in arm if not is_member] for arm in pairs]
@@ -95,6 +99,28 @@ def estimate_rescaled_slopes(arms: Sequence[Sequence[Response]]) -> Mean | None:
         ]
     )
     return slopes.mean if slopes else None
+
+
+def _is_cluster_absent_when_served(arms: Sequence[Sequence[ArmValue]]) -> bool:
+    """Return whether a cluster appears only beyond the served weights, while the others gain too.
+
+    Faulty devices are randomized over the arms, and differ most at the served weights. Honest
+    devices all gain there, and separate only where some of them have reached their optimum.
+    """
+    masks = _find_favouring_minority(arms, is_widened=False)
+    if any(masks[SERVED_ARM]):
+        return False
+    later_count = sum(map(len, masks)) - len(masks[SERVED_ARM])
+    other_share = 1 - sum(map(sum, masks)) / later_count
+    if math.prod([other_share] * len(masks[SERVED_ARM])) > _ABSENCE_PROBABILITY:
+        return False
+    rest = estimate_slopes(
+        [
+            [item for item, is_member in zip(arm, mask, strict=True) if not is_member]
+            for arm, mask in zip(arms, masks, strict=True)
+        ]
+    )
+    return rest is not None and rest.mean.get_upper_bound(_REST_NORMAL_VALUE) < 0
 
 
 def _are_slow_devices_converging(
@@ -144,7 +170,7 @@ def have_norms_fallen(
 
 
 def _find_favouring_minority(
-    arms: Sequence[Sequence[ArmValue]], has_losses: bool
+    arms: Sequence[Sequence[ArmValue]], *, is_widened: bool
 ) -> list[list[bool]]:
     """Return, for each slope, whether it is far more favourable than most of its arm.
 
@@ -160,7 +186,7 @@ def _find_favouring_minority(
     ]
     margin = _CLUSTER_DISTANCE_RATIO * compute_quantile(distances, _CLOSE_PAIR_SHARE)
     limits = [compute_quantile(values, 0.75) - margin for values in cosines]
-    if not has_losses and any(map(operator.lt, map(min, cosines), limits)):
+    if is_widened and any(map(operator.lt, map(min, cosines), limits)):
         # A cluster's distance shrinks along the line, so the later arms hide its members. The upper
         # quartile can lie among a minority with other data, so they are compared with the median.
         limits = [
