@@ -66,7 +66,11 @@ def test_second_operator_detects_a_link_from_before_the_upgrade(clusters, tmp_pa
 
 
 @pytest.mark.timeout(180)
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="release 0.2.0 logs no links")
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(pytest.fail.Exception, match="accepts the revoked"),
+    reason="release 0.2.0 logs no links",
+)
 def test_second_operator_detects_a_link_that_only_a_remote_admin_directory_has(clusters, tmp_path):
     for cluster in clusters:
         (cluster.directory / "admin/linked.json").unlink()  # A node cannot read a remote admin/.

@@ -381,7 +381,11 @@ def test_report_of_a_file_copy_ends_after_a_day(cluster):
 
 
 @pytest.mark.timeout(120)
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="claims stop no node")
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(pytest.fail.Exception, match="accepts the revoked"),
+    reason="claims stop no node",
+)
 def test_old_copy_refuses_a_revoked_token_after_unsigned_claims(cluster, tmp_path):
     revoked = RawDevice(cluster.connection, "stolen")
     remote_directory = copy_admin_directory(cluster, tmp_path / "remote")
@@ -397,7 +401,11 @@ def test_old_copy_refuses_a_revoked_token_after_unsigned_claims(cluster, tmp_pat
 
 
 @pytest.mark.timeout(120)
-@pytest.mark.xfail(strict=True, raises=pytest.fail.Exception, reason="no request differs")
+@pytest.mark.xfail(
+    strict=True,
+    raises=pytest.RaisesExc(pytest.fail.Exception, match="has no problem"),
+    reason="no request differs",
+)
 def test_device_without_a_position_reveals_a_lost_pending_update(start_cluster, tmp_path):
     cluster, _ = lose_pending_update(start_cluster, tmp_path, ["node1", "admin"])
     (cluster.directory / "node1/data/old_copy.json").unlink()  # As with a block-level snapshot.
