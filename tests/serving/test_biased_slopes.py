@@ -94,6 +94,23 @@ def test_steady_error_without_losses_shows_no_gain(cluster_slopes):
     assert slopes.typical.get_upper_bound(2.0) >= 0
 
 
+@pytest.mark.parametrize(
+    ("cluster_slopes", "is_contested"), [((-0.05, -0.8, -0.8), False), ((-0.8, -0.8, -0.8), True)]
+)
+def test_cluster_without_losses_is_suspect_only_if_the_served_arm_has_it(
+    cluster_slopes, is_contested
+):
+    slopes = estimate_arm_slopes(create_approaching_arms(cluster_slopes))
+    assert slopes.is_contested == is_contested
+
+
+def test_cluster_of_the_later_arms_stays_suspect_if_the_others_do_not_gain():
+    arms = create_arms(others_slope=0.02)
+    for item in arms[0][::5]:
+        item.observation.slope += 0.82
+    assert estimate_arm_slopes(arms).is_contested
+
+
 class SignFleet(ProbedFleet):
     """Every job moves the first value up by the same step, also beyond its optimum of 1."""
 
