@@ -146,7 +146,7 @@ The fault scenarios have too few devices for blocks, so three ran with blocks of
 | `every_failpoint.writes` | No result: stopped after 330 s. No node had logged an error, with up to 14 sets |
 | `erasure` | **Failed.** 12 violations of guarantee 32, with payloads found about 86 s after their acknowledgement against 85 s allowed. The nodes also reported 16 copies of `model` extents as corrupt |
 
-The cause of that failure is not established, and there was no run without this change. The erase record that covers the three payloads shown came about 2 s after the search and 45 s late, after seven faults in the run, two of which killed all nodes. Each erase record waits for a read-back of its seal's extents, which the small blocks multiply. The corruption reports came about when the last versions expired, so a read of just erased weights is a guess.
+The cause of the late erasure is not established, and there was no run without this change. The erase record that covers the three payloads shown came about 2 s after the search and 45 s late, after seven faults in the run, two of which killed all nodes. Each erase record waits for a read-back of its seal's extents, which the small blocks multiply. The corruption reports came about when the last versions expired, and have [their own causes](bugs/erasure-clears-replay-start.md).
 
 ## A seal after a takeover
 

@@ -45,6 +45,8 @@ class ExpiredFileEraser:
             item.name for item in self._collector.pinned_files
         }:
             del self._observations[name]
+        # A later start of replay needs extents that the `live_extents` of this pass do not include.
+        pruned_sequence = self._collector.pinned_pruned_sequence
         files = [
             item
             for item in self._collector.pinned_files
@@ -54,8 +56,8 @@ class ExpiredFileEraser:
             item: self._cleared_files.get(item, 0) for item in filter(self._is_clearable, files)
         }
         for file, sequence in self._cleared_files.items():
-            if sequence <= self._ledger.state.metadata.pruned_sequence:
-                self._cleared_files[file] = await self._clear_file(file)
+            if sequence <= pruned_sequence:
+                self._cleared_files[file] = await self._clear_file(file, pruned_sequence)
         current_name = self._ledger.state.get_current_entry().training.extent.file_name
         open_names = {item.name for item in files if not item.is_closed} - {current_name}
         # A running writer closes its files by itself, within one pass.
@@ -64,7 +66,7 @@ class ExpiredFileEraser:
         self._open_names = open_names
         return _INTERVAL_SECONDS
 
-    async def _clear_file(self, file: PinnedFile) -> float:
+    async def _clear_file(self, file: PinnedFile, pruned_sequence: int) -> float:
         """Keep what is archived but not pruned, since its readers take zeros for corruption.
 
         Return the sequence of the first seal whose data was kept, or infinity.
@@ -72,7 +74,7 @@ class ExpiredFileEraser:
         metadata, first_sequence = self._ledger.state.metadata, math.inf
         kept_ranges = list[ByteRange](file.live_extents)
         index = open_intact_seal_index(metadata.seals, self._read_extent)
-        async for seal in index.iterate_seals_after(metadata.pruned_sequence):
+        async for seal in index.iterate_seals_after(pruned_sequence):
             if seal.sequence > get_retention_start_sequence(metadata):
                 break
             for span in await read_prunable_ranges(self._read_extent, seal):

@@ -106,6 +106,8 @@ class GarbageCollector:
         # As of the last pass, which had indexed every record through `RetainedSet.sequence`.
         self._last_pass: tuple[RetainedSet, dict[str, list[Extent]]] | None = None
         self.pinned_files: list[PinnedFile] = []  # Of the last pass that finished.
+        # The start of replay whose extents are among the `live_extents` of `pinned_files`.
+        self.pinned_pruned_sequence = 0
         self._archived_files = ArchivedFiles(store)
         self.unverified_files: dict[str, ArchivedFile] = {}  # The garbage that the same pass kept.
 
@@ -113,6 +115,13 @@ class GarbageCollector:
         """Return False while a pass is in progress or has failed."""
         file = self._find_unreferenced_file(file_name)
         return file is not None and file.is_closed and not file.live_extents
+
+    def is_erased(self, extent: Extent) -> bool:
+        """Return whether erasure has cleared the local copy, and the extent is still not needed."""
+        return self._store.locations.disk.files.is_cleared(extent) and any(
+            file.name == extent.file_name and extent not in file.live_extents
+            for file in self.pinned_files
+        )
 
     def _find_unreferenced_file(self, file_name: str) -> PinnedFile | None:
         if self._last_pass is None:
@@ -168,6 +177,7 @@ class GarbageCollector:
                 elif not has_kind(file.name, "ledger"):
                     pinned_files.append(file)
         self.pinned_files, self.unverified_files = pinned_files, unverified_files
+        self.pinned_pruned_sequence = retained.history.pruned_sequence
         if replay_error is not None:
             raise replay_error
         return _compute_interval_seconds(self._store, self._retention.ledger, file_count)

@@ -252,7 +252,7 @@ class ReplicaChecker:
     def _is_obsolete(self, extent: Extent) -> bool:
         if has_kind(extent.file_name, "state"):
             return extent != self._ledger.state.get_current_entry().policy_state
-        return self._collector.is_garbage(extent.file_name)
+        return self._collector.is_garbage(extent.file_name) or self._collector.is_erased(extent)
 
 
 def compute_scrub_interval(config: StorageConfig, pass_seconds: float) -> float:
