@@ -1,6 +1,6 @@
 # Throughput before release 0.4.0
 
-Nobody had timed the changes since release 0.3.0 (9d7aaed). At 28ddff68, **an embedded node has the same throughput, and three nodes have 17% less.** Nothing was optimized.
+Nobody had timed the changes since release 0.3.0 (9d7aaed). At 28ddff68, **an embedded node has the same throughput, and three nodes have 17% less.** Nothing was optimized then; the last section has the release.
 
 ## Method
 
@@ -59,3 +59,14 @@ Each is a temporary copy of 28ddff68 with one changed line. All four also logged
 3. **The token bucket** of [large clusters](large-clusters.md) was a guess that the ablation does not confirm.
 
 The first two may be costs of a new installation. Job records are for devices that enter the [census](census.md) and for probes, and fell from about 450 to 280 per second within a run of about 15 versions. A longer run, the share of each kind of job record, and the ablations beside 0.3.0 were not measured.
+
+## The release beside 0.3.0
+
+9d7aaed and 5eef5a3d alternated on one 32-core EPYC VM, with `throughput --duration 5 --concurrency 1000` and each commit's own load generator. No run lost an update. The host was busy: the cores waited for 14, 225 and 120 s in the three rounds of 0.3.0, and for 45, 165 and 31 s in those of 0.4.0. So the first round is the fairest, and the others overstate the gain.
+
+| Cycles/s | 0.3.0 | 0.4.0 | CPU-ms per cycle in the first round |
+|---|---|---|---|
+| 8 cores | 2,934, 2,199, 2,202 | 3,513, 2,787, 2,961 | 2.69; 2.25 |
+| Two connections | Its benchmark lacks the option | 2,458, 1,805, 2,786 | 3.23 |
+| Three nodes on 12 cores | 2,696, 1,788, 2,018 | 2,989, 3,220, 3,115 | 4.28; 3.72 |
+| 16 cores | 3,938, 3,161, 3,390 | 4,548, 3,381, 4,058 | 3.14; 2.80 |

@@ -55,3 +55,25 @@ The cause of the difference was not examined. The grid ends at 4 again, and the 
 The two fleets that report nothing are the slowest. The rise of 9% was not examined, so that the problems stay unseen.
 
 The four tasks with weakly tuned baselines gave 11.4, 3.7, 1.6 and 3.9 on the same commit, a mean of 4.04. Their served loss rose by 6% in the outage, and by 10% under local Adam without reports.
+
+## The release's runs
+
+The gate changed afterwards, and one of its fixes was diagnosed on `feeder_voltage`. The next run, at 5eef5a3d, gave **1.30**, because `solar_quantiles` with seed 1 served nothing in eight hours.
+
+| Problem | Speed-up, hour 6 | Final loss | Worst class | Peak / earlier minimum |
+|---|---|---|---|---|
+| `theft` | 1.97, 2.40 | 0.88, 0.82 | 0.94, 0.93 | 1.00, 1.00 |
+| `load_signature` | 2.03, 2.35 | 0.83, 0.81 | 0.87, 0.87 | 1.00, 1.00 |
+| `meter_anomaly` | 2.79, 3.00 | 0.99, 0.98 | 0.95, 0.96 | 1.02, 1.01 |
+| `feeder_voltage` | 3.22, 2.77 | 0.59, 0.62 | 0.55, 0.62 | 1.048, 1.02 |
+| `battery_survival` | 1.12, 1.16 | 1.00, 0.99 | 1.00, 0.98 | 1.00, 1.01 |
+| `solar_quantiles` | **0.01**, 1.24 | **2.76**, 0.93 | **4.48**, 0.89 | 1.00, 1.00 |
+| The same with the fix below | 3.75, 3.66 | 0.93, 0.93 | 0.89, 0.89 | 1.00, 1.00 |
+
+Every trial showed a gain of 3.5 to 7 standard errors. But a quarter to a third of the middle arm had far more favourable cosines than the rest, which the gate took for faulty firmware. Without losses, a suspect cluster cancels the others' gain, so no sample could be accepted. The first guess, the newly widened search for a cluster's members, was wrong: the trials ended the same without it.
+
+The served arm had no member in any of those trials. Faulty devices are randomized over the arms, and differ most at the served weights. So a cluster is no longer suspect if its absence from the served arm has a chance under 2%, and the others gain significantly. One rule was tried, with one pair of constants. With it, `battery_survival` is unchanged, and 120 runs of `benchmarks.validation faults --hours 5` have the same single rise of 8.1%. The four problems with validation or losses, which that rule does not reach, were not repeated.
+
+The geometric mean is then **2.36. It is no longer a held-out figure:** two of the six problems led to fixes. The other four give 1.98, against 2.06 in the first run.
+
+The four tasks with weakly tuned baselines gave 10.0, 4.2, 1.4 and 3.5 at 5eef5a3d, a mean of 3.78. The served loss rose by 9% under local Adam without reports, and otherwise by at most 2%.
