@@ -72,8 +72,8 @@ The gate changed afterwards, and one of its fixes was diagnosed on `feeder_volta
 
 Every trial showed a gain of 3.5 to 7 standard errors. But a quarter to a third of the middle arm had far more favourable cosines than the rest, which the gate took for faulty firmware. Without losses, a suspect cluster cancels the others' gain, so no sample could be accepted. The first guess, the newly widened search for a cluster's members, was wrong: the trials ended the same without it.
 
-The served arm had no member in any of those trials. Faulty devices are randomized over the arms, and differ most at the served weights. So a cluster is no longer suspect if its absence from the served arm has a chance under 2%, and the others gain significantly. One rule was tried, with one pair of constants. With it, `battery_survival` is unchanged, and 120 runs of `benchmarks.validation faults --hours 5` have the same single rise of 8.1%. The four problems with validation or losses, which that rule does not reach, were not repeated.
+The served arm had no member in the four trials that were traced. Faulty devices are randomized over the arms, and differ most at the served weights. So a cluster is no longer suspect if its absence from the served arm has a chance under 2%, and the others gain significantly. One rule was tried, with one pair of constants. With it, `battery_survival` is unchanged, and 120 runs of `benchmarks.validation faults --hours 5` have the same single rise of 8.1%. The four problems with validation or losses, which that rule does not reach, were not repeated.
 
-The geometric mean is then **2.36. It is no longer a held-out figure:** two of the six problems led to fixes. The other four give 1.98, against 2.06 in the first run.
+The geometric mean is then **2.36. It is no longer a held-out figure:** two of the six problems led to fixes. The other four give 1.99, against 2.06 in the first run.
 
 The four tasks with weakly tuned baselines gave 10.0, 4.2, 1.4 and 3.5 at 5eef5a3d, a mean of 3.78. The served loss rose by 9% under local Adam without reports, and otherwise by at most 2%.
