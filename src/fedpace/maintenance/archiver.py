@@ -185,14 +185,15 @@ class Archiver:
         run: list[Extent],
         read_extent: Callable[[Extent], Awaitable[memoryview]],
     ) -> None:
+        """Read adjacent extents together, since each read waits for a busy event loop."""
         start = run[0].offset
         if len(run) == 1:
             data = await read_extent(run[0])
         else:
             data = memoryview(bytearray(build_span(run).length))
-            for extent in run:
+            for extent, content in zip(run, await self._store.read_extents(run), strict=True):
                 position = extent.offset - start
-                data[position : position + extent.length] = await read_extent(extent)
+                data[position : position + extent.length] = content or await read_extent(extent)
         await self._write_owner_marker(archive, run[0].file_name)
         await archive.write_range(run[0].file_name, start, data)
         self._store.status.archived_bytes += len(data)
