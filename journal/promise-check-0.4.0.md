@@ -83,3 +83,24 @@ Six nodes of four cores ran in the domains a, b, c, a, b, c, 80 ms apart. `tests
 | | | 16: the destroyed node did not serve again | A mistake in the fault list. In later histories it returns with an empty disk |
 | `18098912`, operator | 61,747 | 33, 37: 80 reports of gaps over 3 s | All but one lie in the operator's own pauses of uploads, which these two checks do not excuse. No scenario combines them, and the checks are unchanged |
 | | | 33: a node that resumed after its pause answered check-ins at once, and its first upload 3.2 s later | Open |
+
+### On the frozen source
+
+`5eef5a3d` ran once, with administrators and the second history's faults. The two later changes of `fc83f76f`, in erasure and in the gate without losses, were not run on separate machines.
+
+**No acknowledged update was lost, and no answer was wrong. Guarantees 12 and 33 failed.** Guarantees 1 to 11, 13 to 16, 18 to 20, 26, 28 to 30 and 37 to 44 held for 78,549 acknowledged updates, and 437 versions replayed. No log had a traceback, a secret or a report of corruption.
+
+| Fault | Longest time without any acknowledgement | Without a version |
+|---|---|---|
+| Power loss of each site | 1.6 s | 5.2 s |
+| Partitions | 1.6 s | 4.2 s |
+| Pause of a site | 0.9 s | 3.9 s |
+| The publisher, a voter, destroyed; three voters again after 51 s | 2.3 s | 9.2 s |
+| Power loss of all nodes | 13.6 s | 13.7 s |
+
+Site c had its vote back 63 s after its return.
+
+- **33:** as before, a node that resumed after its pause answered a check-in, and then acknowledged no upload for 3.3 s. The limit is 3 s.
+- **12:** after the load, 3,101 of 91,163 queries of final receipts and 47 of 1,653 late retries exceeded the timeout of 3 s, where 1% may. All but seven were on two nodes, throughout the 170 s. Every one was answered on a retry. The recorder sends 192 at once. A later probe got only 54 to 170 sealed receipts per second from each node, while those two machines had 46 and 59% steal time. The lookup's code has not changed since `0998d574`, and where its time goes was not found.
+
+Not covered: clock jumps; full, slow, old or corrupt disks; two domains; the upgrade; and guarantees 17, 21 to 25, 27, 31, 32, 34 to 36 and 45.

@@ -96,3 +96,53 @@ The second cluster's links were half as fast: 116 MB/s on average, and 43 at the
 So the statement above that the limit shortens nothing does not hold on full links: it halves the step, for a quarter of the rate.
 
 The float32 downloads had two causes, both in the benchmark. The generator's updates had a nonzero mean, so the weights outgrew float16, and a new installation's first 20 versions are mostly float32. Later runs have centred updates and a warm-up.
+
+## After the changes (`5eef5a3d`)
+
+This cluster's links had 124 to 499 MB/s, and 257 on average, much like the first's. Every figure is of three runs, and the rows below the limit describe the run in bold. The three runs of 24 nodes used one installation, whose killed node restarted 28 s before the next, so the later ones include its repair. Their rates are of the 22 s from 3 s after the kill.
+
+| | 24 nodes, 40 million devices, publisher killed | 8 nodes, 45,000 check-ins/s offered | Burst of 15,000, leader killed | 400 cycles/s, 2 of 3 nodes |
+|---|---|---|---|---|
+| Goal | 20,000 cycles/s | All, with p99 1 s | p99 6 s | Upload p99 100 ms |
+| Measured | 6,900, **8,110**, 12,710/s | **35,900**, 36,500, 38,600/s; p99 3.2, 2.3, 1.8 s. The rest were refused | 5.9, **7.3**, 15.1 s | 137, 159, **204** ms |
+| Variant | | Resumed TLS: 41,300, 42,900, 43,700/s; p99 3.6, 6.5, 3.4 s | The Python client: 16.1 s | 0.5% loss: 107, 165, 225 ms |
+| Limit, counted as above | 19,700/s | 140,000/s, with 0.25 ms in the tunnels | 5.2 s, at 291 MB/s | 12 ms |
+| Ratio to the limit | 2.9, 2.4, 1.5 | 3.6 to 3.9 | 1.1, 1.4, 2.9 | 11 to 17; the median 4 |
+| Check-in: p50, p99 | 0.46, 2.4 s | 0.68, 3.2 s | Of other devices: p99 2.0 s | 52, 325 ms |
+| Download: p50, p99 | 0.06, 0.45 s | 0.15, 0.98 s | | 10, 43 ms |
+| Upload: p50, p99 | 0.84, 5.9 s | 0.56, 1.5 s | 4.7, 7.3 s | 49, 204 ms |
+| Phase finished on 50%, 90%, all machines | A step's totals returned: 0.7, 1.1, 1.6 s | The same: 0.33, 0.46, 0.47 s | Uploads: 4.7, 6.8, 7.9 s; one node at 6.8 and one at 7.9 | A step's totals: 0.16, 0.20, 0.21 s |
+| Workers | 20% | 64% | 34% | 29% |
+| Ledger process | 5% | 5% | 4% | 10% |
+| Sums and the policy | 1% | 0% | 5% | 3% |
+| etcd | 1%; 9% on its busiest member | 1% | 2% | 9% |
+| Tunnels | 10% | 14% | 14% | 13% |
+| Steal | 17% | 12% | 10% | 6% |
+| Idle | 45% | 4% | 28% | 28% |
+| Sending | 48% | 11% | 77% | 47 MB/s |
+| The disk is busy | 23% | 21% | 24% | At most 20% |
+| An upload waits in the node for, mean | A segment's start 530 ms, the commit 490, copies 100, its body 40 | A check-in: the barrier 190 ms, the worker's loop 70; and 380 before it is read | Memory and its body 1,900 ms, copies 460, a segment's start 310, the commit 175 | The commit 21 ms, copies 15, a segment's start 5, admission 4, its body 3 |
+| Why the last were last | Slower machines, with up to 51% steal, and a seal of 23 s | Overload | More work: that node got 9,548 uploads, and the other 5,395. In the run of 15.1 s, the survivors had 28 and 39% steal | One node had 12% steal and the other 1%, and it ended last in 38 of 40 steps |
+
+The ledger's count equalled the acknowledgements in all these runs, and no sampled receipt was lost. The three bursts were replayed, the last 13 versions at 400 cycles/s, and a whole run of 12 nodes whose publisher was killed (54,024 updates). **The runs with 40 million devices were not replayed.** `benchmarks.remote_outage` with the leader killed gave each of 122,500 updates one outcome, and replayed 625 versions. The served loss did not rise, while the training loss rose 7.4 times. A run on `18098912` had a burst p99 of 11.1 s.
+
+The comparison with the first table is between clusters, and not alternating. The check-ins' gain, from 20,700/s, and the shorter sums, from 4.3 s to 1.4 to 2.0 s, are larger than the spread of the runs. The rate of 24 nodes is not shown to have changed. It is below release 0.2.0's 12,300 to 14,800, which had an empty device table and links of 374 MB/s; the two releases were not run side by side.
+
+Further runs:
+
+- Offered 24,000 check-ins/s right after the start, with 27% steal, the eight nodes answered 23,900 with a p99 of 1.8 s. The load machines were 72% busy at 45,000, which adds to those latencies.
+- The first 20 s of 400 cycles/s after a start, with all three nodes, had a p99 of 658 ms. The table's runs follow such a warm-up.
+- 20,000 jobs/s on eight nodes still collapse, to 320 acknowledgements/s (`--rate 20000 --job-fraction 1`). All 152,051 stored updates of that installation were applied.
+- A seal with 40 million devices took 7 to 8 s beside the check-ins, and 23 s beside 8,000 cycles/s. The 24 nodes still needed 179 s to start.
+
+## What stands in the way of twice the limit
+
+| Row | Obstacle | The measurement that shows it |
+|---|---|---|
+| 24 nodes | etcd and the step share the voters' links and cores with a full share of the devices. Every check-in and commit waits for etcd, and a late step limits commits | Nodes are 33 to 47% idle. An append takes 13 ms on two lightly loaded nodes, and 82 to 197 ms here; the run with 82 was the fastest, and that with 197 the slowest. Without the commit limit, the rate was 31% higher |
+| | The goal itself needs fewer bytes | At 300 KB per cycle, these links allow 18,000 to 19,700/s |
+| Check-ins | A connection's cost in the workers, of which the elliptic curves are a small part | 1.14 ms per check-in, and 0.74 with resumption, against 0.15 of P-256 |
+| Burst | Nothing, unless the host withholds cores. Fewer bytes would lower the limit | 1.1 and 1.4 times the limit |
+| 400 cycles/s | Fixed costs of small batches, in processes that queue for four cores | 336 segments/s for 399 uploads. A commit alone takes 21 ms, and workers wait 1.12 s/s for a core while they run 1.15 |
+
+Not tried: giving voters fewer devices, or the ledger's packets priority; and a job rate that follows the links.
