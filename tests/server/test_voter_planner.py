@@ -120,6 +120,22 @@ def test_vote_moves_to_a_domain_without_one_once_its_node_is_stable():
     assert create_planner("ABAb").plan_removal() is None
 
 
+@pytest.mark.timeout(20)
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the successor must answer for 30 s, or 120 s"
+)
+@pytest.mark.parametrize("is_stopped", [True, False], ids=["stopped", "unreachable"])
+def test_returned_domain_regains_its_vote_within_ten_seconds(is_stopped):
+    """Domain c fails once, and n3 takes its vote. Until it moves back, domain a has a quorum."""
+    planner = create_planner("ABCa", n2=ABSENT._replace(is_stopped=is_stopped))
+    planner = dataclasses.replace(planner, now_seconds=DAY_SECONDS - 600)
+    removal_times = planner.build_removal_times(planner.plan_removal())
+    returned = Observation(answering_seconds=10)
+    removal = create_planner("ABcA", removal_times=removal_times, n2=returned).plan_removal()
+    assert removal is not None
+    assert removal.successors == ["n2"]
+
+
 @pytest.mark.parametrize(("layout", "max_count"), [("ABC", 4), ("ABCa", 2)])
 def test_flapping_node_regains_its_vote_only_a_few_times_a_day(layout, max_count):
     """n2 answers for 5 minutes and is then removed. Alone, it takes a vacant vote."""

@@ -57,6 +57,33 @@ def test_cluster_of_a_valid_minority_is_not_contested(options):
     assert not estimate_arm_slopes(create_arms(**options)).is_contested
 
 
+@pytest.mark.timeout(20)
+@pytest.mark.parametrize(
+    "slow_norms",
+    [
+        pytest.param((2.8, 2.2, 1.6), id="large_norms"),
+        pytest.param(
+            (2.0, 1.6, 1.2),
+            id="moderate_norms",
+            marks=pytest.mark.xfail(
+                strict=True,
+                raises=AssertionError,
+                reason="below 1.8 times the others' norm, slow devices form a suspect cluster",
+            ),
+        ),
+    ],
+)
+def test_gain_of_only_the_slow_devices_counts_without_losses(slow_norms):
+    """The slow fifth's norms fall by about 40% along the line, and the others' slopes are noise."""
+    arms = [
+        [item._replace(has_long_delay=index % 5 == 0) for index, item in enumerate(arm)]
+        for arm in create_arms(cluster_norms=slow_norms, arm_size=60)
+    ]
+    slopes = estimate_arm_slopes(arms)
+    assert not slopes.is_contested
+    assert slopes.mean.get_upper_bound(2.0) < 0
+
+
 @pytest.mark.parametrize("others_slope", [-0.05, -0.2])
 @pytest.mark.parametrize(("cluster_loss", "has_gain"), [(None, False), (1.0, True)])
 def test_smaller_gain_of_the_others_counts_only_if_losses_can_refute_it(
