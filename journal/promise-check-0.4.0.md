@@ -104,3 +104,7 @@ Site c had its vote back 63 s after its return.
 - **12:** after the load, 3,101 of 91,163 queries of final receipts and 47 of 1,653 late retries exceeded the timeout of 3 s, where 1% may. All but seven were on two nodes, throughout the 170 s. Every one was answered on a retry. The recorder sends 192 at once. A later probe got only 54 to 170 sealed receipts per second from each node, while those two machines had 46 and 59% steal time. The lookup's code has not changed since `0998d574`, and where its time goes was not found.
 
 Not covered: clock jumps; full, slow, old or corrupt disks; two domains; the upgrade; and guarantees 17, 21 to 25, 27, 31, 32, 34 to 36 and 45.
+
+### On the final source
+
+Do the promises hold on the release's final source, `0120b1d6`, on separate machines? A second tester (a model) repeats the third history once, on six nodes and a recorder.
