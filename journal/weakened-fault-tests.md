@@ -146,3 +146,14 @@ By a reviewer (a model) who wrote none of these changes. Judged from reading. Ch
 | The request queue's and the gate's tests | Not weakened. Every earlier seed and limit remains, and four expected failures now pass |
 
 Three expected failures accept `pytest.fail.Exception`: two in `test_stale_data.py`, and one in `test_linked_models.py`. A timeout raises the same exception, so a hang there counts as the expected failure. A test that only sleeps confirmed that.
+
+## The fault order of the promise check on separate machines
+
+By a tester (a model) who wrote neither the product nor these [histories](promise-check-0.4.0.md#before-the-freeze). Judged from their fault logs and reports. **The later histories are not as strict as the first,** although the checks and their limits are the same.
+
+| Change after the first history failed | Verdict |
+|---|---|
+| Site a's pause moved from 39 s after site c's return to before site c's outage of 45 s | **Weakened.** In the first order, site a still had two votes, and service stopped for 16 s, against guarantees 16, 26 and 33. The system was not fixed. Instead, `1c7f2f41` added the precondition that a returned domain has its vote back. The later order meets it, so it supports only that narrower promise, and the first order should be expected to fail still. That history did not record whether `under_replicated` had ended, which the manual already required |
+| The destroyed voter returns with an empty disk after 79 to 94 s | A valid correction with **less coverage.** Check 16 requires every node of a fault to serve again, so the first fault log could not pass. The return adds a rejoin. But the last power loss now hits six nodes, where it had hit the five survivors of a permanent loss. Service resumed from that within 14 s in the first history, and no later one repeats it |
+
+A history as strict as the first would keep its order, with the stall as an expected failure, and return the voter only after the last power loss. `docs/known-issues.md` does not list the stall.
