@@ -287,3 +287,35 @@ These are not in the repository. Of 156, 152 ran, four to seven at a time on fou
 | `9a38dd47` | The second operator's files | The script read a page of the manual that has moved | Passed with that path corrected |
 
 Two scripts of old copies pass because a problem is reported. That copy still serves, which is a [known issue](../docs/known-issues.md#old-copies-clocks-and-links).
+
+## The final check
+
+Each of the 64 scenarios ran with seed 1 on three to eight cores of its own, beside up to seven others. Three fixes came during the check, so the source changed twice. **Only the last row is the released source.** `fc83f76f` changed erasure's clearing and one rule of the gate, and `0120b1d6` the archiver. No run lost or changed an acknowledged update.
+
+| Source | Faults | Acknowledged | Passed | Failed |
+|---|---|---|---|---|
+| `5eef5a3d` | 182 | 508,725 | `administration.nodes`, `channels`, `every_failpoint.cleanup`, `every_failpoint.gate`, `every_failpoint.writes`, `full_size`, `import`, `lost_validations`, `overload`, `processes`, `pruning`, `sites.distant`, `successive_losses`, `voters.six_losses`, `workers.cluster` | `archive`, `erasure`, `network_and_power`, `slow_nodes` |
+| `fc83f76f` | 72 | 217,490 | `administration.pruning`, `administration.voters`, `erasure`, `failover`, `network_and_power`, `sites.three`, `sites.two`, `slow_nodes`, `twelve_nodes`, `workers.pruning` | `archive` |
+| `0120b1d6` | 296 | 762,583 | `archive`, `certificates`, `client_library`, `cut_off_old_disks`, `data_cap`, `embedded`, `embedded_disk`, `erasure`, `evaluation`, `failed_writes.cluster`, `failed_writes.embedded`, `failpoints`, `firewalls.coordinator`, `five_nodes`, `full_log_disk`, `future_clock.cluster`, `future_clock.embedded`, `lost_disks`, `membership`, `memory`, `moved_voters`, `no_workers`, `node_wait`, `pin`, `slow_disks`, `small_fleet`, `start_gate`, `unusable_voters.applied_index`, `unusable_voters.catch_up`, `unusable_voters.damaged_snapshot`, `unusable_voters.full_disk`, `unusable_voters.full_disk_with_vote`, `voters.flapping_link`, `voters.flapping_node`, `voters.flapping_node_with_spare`, `voters.one_old_disk`, `voters.restart`, `voters.two_old_disks`, `workers.embedded` | `firewalls.ports` |
+
+Simulations at idle priority shared the cores of the first row, whose failures had 7 to 13% steal time.
+
+| Failure | Cause | Outcome |
+|---|---|---|
+| `erasure`: three intact copies reported as corrupt | The eraser combined an older list of live extents with a newer `pruned_sequence`, and zeroed the weights at which replay starts. Until their repair, the archive could have the only copy | Fixed in `fc83f76f`, with a test that fails without it |
+| `archive`, twice: the archive did not catch up after an outage | It read each payload by itself on a busy loop, and completed 0.3 seals/s of 0.8 | Fixed in `0120b1d6`. 200 payloads take 0.2 s instead of 1.5 |
+| `network_and_power`, check 12: 10% of the check-ins timed out | The recorder itself did nothing for up to 1.9 s, while versions were published. Slow responses are not excluded | No fix. Its later pass proves nothing about this run |
+| `slow_nodes`, check 36: a p99 of 45 ms, after 21 | Probably the other nodes' 46% more uploads and the moved publication. It is not proven | No fix. Likewise |
+| `firewalls.ports`, check 28: probes accepted a version although devices validated | One publication completed the census's evidence, and then reviewed the open trial of probes before switching | [Open](../docs/known-issues.md#served-model) |
+
+Both demos ran from a wheel and from a git URL of the released source, and replayed every version.
+
+Of the 156 reproduction scripts, 144 passed on `5eef5a3d`, with up to nine at a time on four cores.
+
+| Scripts | Cause | Second run, on the released source |
+|---|---|---|
+| Six with nginx | They refuse a host name in a new comment of `deploy/nginx.conf`, which was then removed | Passed |
+| Two | They read pages of the manual that have moved | One passed with a link to the page; the other only checks that page's text |
+| Two | They expect two domains to serve without one of them | None |
+| The large model | 21 of 36 updates missed the deadline on the shared cores | Passed on four idle cores; the longest took 12.2 s of 20 |
+| 96 nodes | No service within 90 s on the shared cores | Passed on five idle cores, with a median upload of 0.4 s |
