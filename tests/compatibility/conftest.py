@@ -12,7 +12,7 @@ import pytest
 from fedpace.deployment.launcher import LocalCluster
 from fedpace.deployment.ports import find_free_ports
 
-RELEASE_COMMITS = {1: "101c4f5", 2: "c518c5e", 3: "9d7aaed"}  # By format version.
+RELEASE_COMMITS = {1: "101c4f5", 2: "c518c5e", 3: "9d7aaed", 4: "082182f4"}  # By format version.
 CREATE_INSTALLATION = """
 import pathlib, sys, numpy
 from tests.compatibility.create_fixture import SCHEMA

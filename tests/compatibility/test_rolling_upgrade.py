@@ -11,6 +11,7 @@ from concurrent.futures import ThreadPoolExecutor
 import numpy as np
 import pytest
 
+from fedpace.ledger.records import FORMAT_VERSION
 from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.server.publication.upgrader import MAX_FORMAT_VARIABLE
 from tests.support.installations import run_fedpace, send_request
@@ -18,7 +19,9 @@ from tests.support.traffic import call_admin, get_status, open_device, run_json,
 from tests.support.waiting import wait_until
 
 DEVICE_COUNT = 4
-ROLLING_RELEASE = pytest.mark.parametrize("old_release", [3], indirect=True, ids=["format_3"])
+ROLLING_RELEASE = pytest.mark.parametrize(
+    "old_release", [3, 4], indirect=True, ids="format_{}".format
+)
 STOPPED_RELEASES = pytest.mark.parametrize("old_release", [1, 2], indirect=True)
 
 
@@ -118,13 +121,14 @@ def test_cluster_upgrades_one_node_at_a_time_under_load(old_release, tmp_path):
         for status in run_json("status", tmp_path), get_old_status(old_release, tmp_path):
             assert all(status["nodes"].values())
         old_release.run_fedpace("verify", tmp_path)
-        setting = "policy.name=fedpace-4"
-        result = run_fedpace("config", "set", tmp_path, setting, "--yes", expected_status=1)
-        assert "needs format_version=4" in result.stderr
+        if old_release.format_version == 3:
+            setting = "policy.name=fedpace-4"
+            result = run_fedpace("config", "set", tmp_path, setting, "--yes", expected_status=1)
+            assert "needs format_version=4" in result.stderr
 
         with run_traffic(cluster.connection) as later_identities:
             restart_node(cluster, old_name)
-            wait_until(lambda: get_metadata(cluster).format_version == 4)
+            wait_until(lambda: get_metadata(cluster).format_version == FORMAT_VERSION)
             wait_for_seals(cluster)
         policy = get_metadata(cluster).settings.policy
         assert policy.name == "fedpace-4"
@@ -133,7 +137,7 @@ def test_cluster_upgrades_one_node_at_a_time_under_load(old_release, tmp_path):
         cluster.start_node(old_name, old_release.environment)
         assert wait_until(cluster.remove_exited_nodes) == {old_name: 1}
         last_line = cluster.get_log_path(old_name).read_text().splitlines()[-1]
-        assert "format_version=[4], but this release reads only 1" in last_line
+        assert f"], but this release reads only 1 to {old_release.format_version}" in last_line
 
         check_updates_are_resolved(cluster, identities + later_identities, other_update_count=3)
 

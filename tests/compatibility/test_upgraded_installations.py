@@ -6,6 +6,7 @@ The old nodes and clients run the source of that release, taken from the reposit
 import msgspec
 import pytest
 
+from fedpace.ledger.records import FORMAT_VERSION
 from tests.compatibility.test_rolling_upgrade import get_metadata, run_traffic, wait_for_seals
 from tests.support.installations import run_fedpace
 from tests.support.traffic import open_device, run_json
@@ -68,7 +69,7 @@ def test_upgrade_keeps_receipts_versions_served_model_and_clients(
         cluster.stop_nodes()
         cluster.start_nodes()
         cluster.wait_until_ready()
-        wait_until(lambda: get_metadata(cluster).format_version == 4)
+        wait_until(lambda: get_metadata(cluster).format_version == FORMAT_VERSION)
         assert read_receipts(connection, identities) == receipts
         assert read_training_weights(connection) == history
         assert read_served_model(connection) == (served_version, served_weights)

@@ -24,7 +24,7 @@ START_SECONDS = datetime(2028, 3, 10, tzinfo=UTC).timestamp()
 class Ledger(MemoryCoordinator):
     """A ledger with a data cap, whose wall clock is `offset_days` ahead of ledger time."""
 
-    def __init__(self, format_version=4, *, is_cluster=False):
+    def __init__(self, format_version=records.FORMAT_VERSION, *, is_cluster=False):
         scheduling = SchedulingSettings(monthly_data_cap_bytes=10**7)
         settings = Settings(policy=MEAN_POLICY, scheduling=scheduling)
         super().__init__(settings, format_version=format_version)

@@ -24,7 +24,7 @@ def _use_small_blocks(monkeypatch):
 class SealedFleet(MemoryCoordinator):
     """It is also the store of its seals."""
 
-    def __init__(self, device_count, format_version=4):
+    def __init__(self, device_count, format_version=records.FORMAT_VERSION):
         super().__init__(format_version=format_version)
         self.files = {}
         self.update_devices(range(device_count))

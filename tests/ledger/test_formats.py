@@ -14,7 +14,7 @@ from fedpace.ledger.rows import convert_rows
 from fedpace.ledger.settings import Settings
 from fedpace.ledger.snapshot import SnapshotHeader, decode_snapshot, encode_snapshot
 from fedpace.policy.interface import Pace, PolicySpec
-from fedpace.released.formats import format_1, format_2, format_3
+from fedpace.released.formats import format_1, format_2, format_3, format_4
 from fedpace.released.formats.conversion import NotRepresentableError
 from fedpace.server.publication import upgrader
 from tests.support.core import MEAN_POLICY, MemoryCoordinator
@@ -46,7 +46,11 @@ def test_every_stored_structure_refuses_unknown_fields():
 
 @pytest.mark.parametrize(
     ("module", "name"),
-    [(module, name) for module in (format_1, format_2, format_3) for name in module.FIELD_NAMES],
+    [
+        (module, name)
+        for module in (format_1, format_2, format_3, format_4)
+        for name in module.FIELD_NAMES
+    ],
 )
 def test_released_structure_keeps_its_fields_and_added_ones_have_defaults(module, name):
     fields, expected = (
@@ -99,7 +103,7 @@ def test_snapshot_keeps_its_format_until_the_upgrade():
     coordinator.upload_updates(("first", 0, 1.0))
     coordinator.publish_version()
     coordinator.upload_updates(("second", 1, 1.0))
-    for expected_format in (1, 2, 3, 4):
+    for expected_format in (1, 2, 3, 4, 5):
         if expected_format > 1:
             record = upgrader.build_upgrade_record(coordinator.state.metadata, expected_format)
             assert coordinator.apply_record(record)
@@ -117,7 +121,7 @@ def test_upgrade_is_void_after_a_change_of_members():
     assert coordinator.state.metadata.format_version == 1
 
 
-@pytest.mark.parametrize("format_version", [1, 2, 3])
+@pytest.mark.parametrize("format_version", [1, 2, 3, 4])
 def test_upgrade_replaces_the_policy_and_keeps_the_served_model(format_version):
     settings = Settings(policy=PolicySpec("fedpace", {"target_update_count": 64}))
     coordinator = MemoryCoordinator(

@@ -159,8 +159,9 @@ def test_devices_are_found_across_index_merges_and_a_snapshot(coordinator, monke
 
 def test_record_with_a_later_format_is_refused():
     data = records.encode_value(records.StartRecord("first"))
-    with pytest.raises(CorruptionError, match=r"format_version=\[5\]"):
-        records.decode_record(b"\x05" + data[1:])
+    later_format = records.FORMAT_VERSION + 1
+    with pytest.raises(CorruptionError, match=rf"format_version=\[{later_format}\]"):
+        records.decode_record(bytes([later_format]) + data[1:])
 
 
 def test_long_delay_holds_a_device_back_only_if_versions_have_passed():

@@ -9,6 +9,7 @@ import numpy as np
 import pytest
 
 from fedpace.ledger import records
+from fedpace.ledger.records import FORMAT_VERSION
 from fedpace.ledger.settings import (
     EvaluationSettings,
     RetentionSettings,
@@ -27,7 +28,9 @@ from tests.support.monitoring import assess_quality
 class HookDriver:
     """`compute_loss` gets the first weight, which is 1 in version 0."""
 
-    def __init__(self, hook="holdout:first", hook_process=None, format_version=4, **sections):
+    def __init__(
+        self, hook="holdout:first", hook_process=None, format_version=FORMAT_VERSION, **sections
+    ):
         settings = Settings(MEAN_POLICY, evaluation=EvaluationSettings(hook), **sections)
         self.coordinator = MemoryCoordinator(
             settings, weights=np.ones(4, np.float32), format_version=format_version

@@ -9,6 +9,7 @@ from msgspec.structs import replace
 from fedpace.aggregation.replay import replay_publication, select_logged_updates
 from fedpace.errors import CorruptionError
 from fedpace.ledger.census_updates import decode_sketches
+from fedpace.ledger.records import FORMAT_VERSION
 from fedpace.model.schema import ModelSchema, TensorSpec
 from fedpace.serving.census import panel
 from fedpace.serving.census.sketch import VIEW_SIZE, compute_sketch
@@ -54,7 +55,7 @@ def test_running_statistics_count_only_without_a_change_of_parameters():
     assert sketches[0] == sketches[1] == sketches[2] != sketches[3] == [0] * 64
 
 
-def prepare_version(format_version=4):
+def prepare_version(format_version=FORMAT_VERSION):
     """Two segments hold three updates."""
     coordinator = MemoryCoordinator(format_version=format_version)
     coordinator.upload_updates(("a", 0, [1, 0, 0, 0]), ("b", 0, [0, 1, 0, 0]))

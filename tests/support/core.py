@@ -58,7 +58,9 @@ MEAN_POLICY = PolicySpec("tests.support.core:MeanPolicy")
 class MemoryCoordinator:
     """`prepare_*` methods return a record without applying it, as a delayed writer would."""
 
-    def __init__(self, settings=None, schema=SCHEMA, weights=None, format_version=4):
+    def __init__(
+        self, settings=None, schema=SCHEMA, weights=None, format_version=records.FORMAT_VERSION
+    ):
         self.schema, self.contents, self.log = schema, {}, []
         weights = np.zeros(schema.size, np.float32) if weights is None else weights
         stored = self.store_weights(weights)

@@ -38,7 +38,7 @@ class GateDriver:
         noise=0.02,
         seed=0,
         settings=None,
-        format_version=4,
+        format_version=records.FORMAT_VERSION,
         **options,
     ):
         settings = settings or Settings(

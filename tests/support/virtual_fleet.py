@@ -5,6 +5,7 @@ import heapq
 import msgspec
 import numpy as np
 
+from fedpace.ledger.records import FORMAT_VERSION
 from fedpace.ledger.settings import Settings
 from fedpace.model.encoding import decode_vector
 from tests.support.core import MemoryCoordinator
@@ -13,7 +14,9 @@ from tests.support.core import MemoryCoordinator
 class VirtualFleet(MemoryCoordinator):
     """`train(device_index, weights)` returns the update, and the training loss or None."""
 
-    def __init__(self, schema, weights, train, job_seconds, settings=None, format_version=4):
+    def __init__(
+        self, schema, weights, train, job_seconds, settings=None, format_version=FORMAT_VERSION
+    ):
         self.now_seconds = 0.0
         settings = (settings or Settings()).resolve_defaults(format_version)
         super().__init__(settings, schema, np.float32(weights), format_version)

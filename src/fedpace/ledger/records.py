@@ -23,7 +23,7 @@ from fedpace.released.formats import RELEASED_FORMATS
 from fedpace.released.formats.conversion import NotRepresentableError
 
 # The latest format. The first byte of each stored value is the format that its reader needs.
-FORMAT_VERSION = 4
+FORMAT_VERSION = 5
 AUDIT_FORMAT_VERSION = 4  # The first with attributions.
 ALL_NODES = "*"
 VOTER_COUNT = 3

@@ -17,7 +17,7 @@ from fedpace.released.policies.fedpace_3.policy import DefaultPolicy
 
 _DEFAULT_ALIAS = "fedpace"
 # The name under which a ledger of each format logs the default policy.
-DEFAULT_NAMES = {1: _DEFAULT_ALIAS, 2: "fedpace-2", 3: "fedpace-3", 4: "fedpace-4"}
+DEFAULT_NAMES = {1: _DEFAULT_ALIAS, 2: "fedpace-2", 3: "fedpace-3", 4: "fedpace-4", 5: "fedpace-4"}
 LATEST_FORMAT_VERSION = max(DEFAULT_NAMES)
 BUILT_IN_POLICIES: dict[str, type[Policy]] = {
     DEFAULT_NAMES[1]: LegacyPolicy,

@@ -22,7 +22,11 @@ from fedpace.released.timeline import add_held_losses
 from fedpace.serving.step_inputs import StepInputs
 
 
-class Format3Rules(Rules):
+class Format4Rules(Rules):
+    """Release 0.4.0. Nodes also apply these rules during a rolling upgrade from it."""
+
+
+class Format3Rules(Format4Rules):
     """Release 0.3.0. Nodes also apply these rules during a rolling upgrade from it."""
 
     has_run_ids = False
@@ -167,4 +171,4 @@ class Format1Rules(Format2Rules):
         return entry
 
 
-RELEASED_RULES = {1: Format1Rules(), 2: Format2Rules(), 3: Format3Rules()}
+RELEASED_RULES = {1: Format1Rules(), 2: Format2Rules(), 3: Format3Rules(), 4: Format4Rules()}

@@ -19,6 +19,7 @@ class NotRepresentableError(Exception):
 class _Layout(NamedTuple):
     field_names: list[str]
     added_defaults: dict[str, Any]
+    omitted_defaults: dict[str, Any]  # Empty without `omit_defaults`.
 
 
 @dataclass(frozen=True)
@@ -50,7 +51,12 @@ class ReleasedFormat:
             ":" in value.name or value.name in self.policy_names
         ):
             raise NotRepresentableError(f"policy.name={value.name!r}")
-        fields = {name: self.convert_value(getattr(value, name)) for name in layout.field_names}
+        omitted = layout.omitted_defaults
+        fields = {
+            name: self.convert_value(getattr(value, name))
+            for name in layout.field_names
+            if name not in omitted or getattr(value, name) != omitted[name]
+        }
         if config.array_like:
             return list(fields.values())
         return fields if config.tag is None else {config.tag_field: config.tag, **fields}
@@ -59,11 +65,12 @@ class ReleasedFormat:
 @functools.cache
 def _get_layout(struct_type: type[msgspec.Struct], joined_names: str) -> _Layout:
     field_names = joined_names.split()
-    added_defaults = {
+    defaults = {
         field.name: (
             field.default if field.default_factory is msgspec.NODEFAULT else field.default_factory()
         )
         for field in msgspec.structs.fields(struct_type)
-        if field.name not in field_names
     }
-    return _Layout(field_names, added_defaults)
+    added_defaults = {name: item for name, item in defaults.items() if name not in field_names}
+    omitted_defaults = defaults if struct_type.__struct_config__.omit_defaults else {}
+    return _Layout(field_names, added_defaults, omitted_defaults)
