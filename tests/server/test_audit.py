@@ -84,7 +84,8 @@ def test_client_can_neither_forge_nor_avoid_an_entry(start_cluster, tmp_path):
         async with create_admin_client(load_connection(alice)) as client:
             record = PauseRecord((await client.get_metadata()).control_epoch, True)
             assert await client.commit_record(msgspec.structs.replace(record, attribution=forged))
-            assert not await client.commit_record(record)  # It is outdated, so it has no entry.
+            assert await client.commit_record(record)  # It is a retry, so it has no entry.
+            assert not await client.commit_record(msgspec.structs.replace(record, is_paused=False))
             source = await client.open_history(history)
             await source.read_extent(history.seals[0].snapshot)
 

@@ -43,7 +43,8 @@ async def test_rollback_is_abandoned_after_a_hung_read(monkeypatch):
         return b"weights"
 
     services.versions.read_weights = read_weights
-    services.replica.state = Mock()
+    services.replica.state = Mock(metadata=Mock(format_version=4, control_epoch=0))
+    request.read_json.return_value = RollbackRequest(0, 0, 0)
     monkeypatch.setattr(operations, "time", clock)
     monkeypatch.setattr(operations, "authorize_administrator", AsyncMock())
     monkeypatch.setattr(operations, "is_restorable", lambda *_: True)

@@ -1,18 +1,19 @@
 """`fedpace pause`, `resume`, `rollback`, `pin`, `unpin` and `config`."""
 
 import shlex
-from contextlib import suppress
 from pathlib import Path
 from typing import TYPE_CHECKING, Annotated
 
 import typer
 
 from fedpace.cli.options import InstallationArgument, JsonOption, YesOption, confirm_action
-from fedpace.cli.output import print_json
-from fedpace.errors import UnavailableError
+from fedpace.cli.output import print_json, warn_if_unreadable
+from fedpace.errors import FedpaceError, UnavailableError
 
 if TYPE_CHECKING:
     from fedpace.ledger.settings import Settings
+
+_UNPINNED_MESSAGE = "It was pinned, and another command has unpinned it since."
 
 
 def register_commands(app: typer.Typer) -> None:
@@ -35,6 +36,8 @@ def pause_uploads(directory: InstallationArgument, is_confirmed: YesOption = Fal
     call_admin_api(directory, lambda client: client.set_paused(True))
     status = call_admin_api(directory, lambda client: client.wait_until_drained())
     record_version(directory, status.version)
+    if not status.is_paused:
+        raise FedpaceError("uploads were paused, but another command has resumed them since")
     if status.pending_count:
         raise UnavailableError(
             f"uploads are paused, but {status.pending_count} updates are still pending at version "
@@ -61,6 +64,7 @@ def roll_back_model(
 ) -> None:
     """Publish an earlier version's inference weights under a new, higher number, and pin it."""
     from fedpace.deployment.sources import call_admin_api
+    from fedpace.rollout.channels import supports_channels
 
     confirm_action(
         f"Restore version {version}? Pending updates are rejected, and training in progress is "
@@ -74,10 +78,12 @@ def roll_back_model(
     typer.echo(f"Version {new_version} has the weights of version {version}.")
     if not is_pinned:
         return
-    with suppress(UnavailableError):  # The rollback has succeeded, so the command must too.
+    with warn_if_unreadable():
         metadata = call_admin_api(directory, lambda client: client.get_metadata())
         if metadata.pin is not None:
             _show_pin(directory, metadata.inference_version)
+        elif supports_channels(metadata):
+            typer.echo(_UNPINNED_MESSAGE)
         else:
             typer.echo(
                 "It is not pinned, so the next accepted version replaces it. Until every member "
@@ -100,7 +106,13 @@ def pin_model(
     if version is not None:
         confirm_action(f"Serve version {version}, whatever the gate decides?", is_confirmed)
         record_serving_change(directory)
-    _show_pin(directory, call_admin_api(directory, lambda client: client.pin_model(version)))
+    call_admin_api(directory, lambda client: client.pin_model(version))
+    with warn_if_unreadable():
+        metadata = call_admin_api(directory, lambda client: client.get_metadata())
+        if metadata.pin is not None:
+            _show_pin(directory, metadata.inference_version)
+        else:
+            typer.echo(_UNPINNED_MESSAGE)
 
 
 def unpin_model(directory: InstallationArgument) -> None:

@@ -1,6 +1,7 @@
 """Output formats that several commands share."""
 
-from collections.abc import Iterable, Mapping
+from collections.abc import Iterable, Iterator, Mapping
+from contextlib import contextmanager
 
 import msgspec
 import typer
@@ -9,6 +10,7 @@ from rich.console import Console
 from rich.table import Table
 from rich.text import Text
 
+from fedpace.errors import FedpaceError
 from fedpace.monitoring.tables import format_cells
 
 _UNWRAPPED_WIDTH = 1000
@@ -20,6 +22,15 @@ def print_json(value: object) -> None:
 
 def print_warning(message: str) -> None:
     typer.echo(f"warning: {message}", err=True)
+
+
+@contextmanager
+def warn_if_unreadable() -> Iterator[None]:
+    """Enclose the reads that follow a confirmed change, which decides the exit status alone."""
+    try:
+        yield
+    except FedpaceError as error:
+        print_warning(f"the change took effect, but its result could not be read: {error}")
 
 
 def print_table(rows: Iterable[Mapping[str, object]]) -> None:

@@ -8,7 +8,7 @@ import typer
 
 from fedpace.cli.control import record_serving_change, record_version
 from fedpace.cli.options import InstallationArgument, JsonOption, YesOption, confirm_action
-from fedpace.cli.output import print_json, print_table, print_warning
+from fedpace.cli.output import print_json, print_table, print_warning, warn_if_unreadable
 from fedpace.errors import InputError
 from fedpace.protocol.labels import parse_selector
 
@@ -73,7 +73,8 @@ def promote_version(
         confirm_action(f"Release version {version}, whatever the gate decides?", is_confirmed)
     record_serving_change(directory)
     call_admin_api(directory, lambda client: rollout.promote_version(client, version, stage))
-    _print_summary(directory)
+    with warn_if_unreadable():
+        _print_summary(directory)
 
 
 def abort_release(
@@ -86,11 +87,11 @@ def abort_release(
     from fedpace.client import rollout
     from fedpace.deployment.sources import call_admin_api
 
-    metadata = call_admin_api(
-        directory, lambda client: rollout.abort_release(client, is_pinned=is_pinned)
-    )
-    record_version(directory, metadata.version)
-    _print_summary(directory)
+    call_admin_api(directory, lambda client: rollout.abort_release(client, is_pinned=is_pinned))
+    with warn_if_unreadable():
+        metadata = call_admin_api(directory, lambda client: client.get_metadata())
+        record_version(directory, metadata.version)
+        _print_summary(directory)
 
 
 def show_rollout(directory: InstallationArgument, as_json: JsonOption = False) -> None:
@@ -186,7 +187,8 @@ def _change_section(
         )
 
     call_admin_api(directory, lambda client: client.change_settings(apply_change))
-    _print_summary(directory)
+    with warn_if_unreadable():
+        _print_summary(directory)
 
 
 def _print_summary(directory: Path) -> "RolloutStatus | None":

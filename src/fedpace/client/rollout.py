@@ -5,7 +5,7 @@ from collections.abc import Mapping
 import msgspec
 
 from fedpace.client.admin import AdminClient
-from fedpace.errors import UnavailableError
+from fedpace.errors import FedpaceError, UnavailableError
 from fedpace.ledger.records import encode_record
 from fedpace.ledger.state import Metadata
 from fedpace.protocol.labels import LabelSet
@@ -38,35 +38,52 @@ async def change_device_labels(client: AdminClient, changes: Mapping[str, LabelS
 
 async def promote_version(
     client: AdminClient, version: int | None = None, stage: str | None = None
-) -> Metadata:
+) -> None:
     """Release `version` to `stage`; see ChannelRequest for the defaults.
 
-    It takes one step, also if the coordinator or a lost answer's request has just taken that step.
+    It takes one step, also if the coordinator or another command has just taken that step.
     """
-    first_position = None
+    first: Metadata | None = None
 
     def build_request(metadata: Metadata) -> ChannelRequest | None:
-        nonlocal first_position, version
-        release = metadata.channels.release
-        position = metadata.inference_version, list(release.stages) if release else []
-        if version is None and release is not None and first_position is None:
-            version = release.offer.version
-        first_position = first_position or position
-        is_released = release is not None and version in (None, release.offer.version)
-        if version is None or stage is None:
-            is_done = position != first_position and (stage is None or not is_released)
-        else:
-            is_done = position != first_position and version == metadata.inference_version
-        if is_done or (is_released and stage in position[1]):
+        nonlocal first, version
+        if first is None:
+            first = metadata
+            if version is None and first.channels.release is not None:
+                version = first.channels.release.offer.version
+        # Without a release, the node selects the accepted version, which can change at any time.
+        accepted = first.channels.accepted
+        target_version = accepted.version if version is None and accepted else version
+        stages = _list_stages(metadata, target_version)
+        if (
+            first.inference_version != target_version == metadata.inference_version
+            or stage in stages
+            or (stage is None and stages != _list_stages(first, target_version) and stages)
+        ):
             return None
+        if version is None and _get_served_versions(metadata) != _get_served_versions(first):
+            raise FedpaceError(
+                "another change of the served versions overtook the promotion; check "
+                "`fedpace rollout status` before repeating it"
+            )
         return ChannelRequest(
             metadata.control_epoch, "promote", metadata.pin is not None, version, stage
         )
 
-    return await client.change_metadata(build_request)
+    await client.change_metadata(build_request)
 
 
-async def abort_release(client: AdminClient, *, is_pinned: bool = True) -> Metadata:
+def _list_stages(metadata: Metadata, version: int | None) -> list[str]:
+    """Return the stages that the release of `version` has reached, if it is in progress."""
+    release = metadata.channels.release
+    return release.stages if release is not None and release.offer.version == version else []
+
+
+def _get_served_versions(metadata: Metadata) -> tuple[int, int]:
+    return metadata.inference_version, metadata.get_highest_served_version()
+
+
+async def abort_release(client: AdminClient, *, is_pinned: bool = True) -> None:
     """End the release. With `is_pinned`, no other one starts by itself until `unpin_model`."""
     version = None
 
@@ -82,4 +99,4 @@ async def abort_release(client: AdminClient, *, is_pinned: bool = True) -> Metad
         needs_pin = should_pin and metadata.pin is None
         return ChannelRequest(metadata.control_epoch, "pin", True) if needs_pin else None
 
-    return await client.change_metadata(build_request)
+    await client.change_metadata(build_request)

@@ -176,7 +176,8 @@ async def declare_domain_lost(connection: Connection, domain: str) -> Metadata:
 
     # One client, since each new one may first wait for a node of the lost domain.
     async with create_admin_client(connection) as client:
-        return await client.change_metadata(build_record)
+        await client.change_metadata(build_record)
+        return await client.get_metadata()
 
 
 def _build_domain_loss(metadata: Metadata, domain: str) -> DomainLossRecord | None:
@@ -271,24 +272,22 @@ def _retire_data(directory: NodeDirectory, retired_directory: Path) -> None:
 
 
 async def _commit_member(connection: Connection, name: str, member: Member | None) -> None:
-    def build_record(metadata: Metadata) -> MemberRecord | DomainLossRecord | None:
+    def build_loss_record(metadata: Metadata) -> DomainLossRecord | None:
+        """Every write would need a second domain at once, although its node has not started."""
+        domains = set(map(get_failure_domain, metadata.members.values()))
+        if member is not None and len(domains) == 1 and get_failure_domain(member) not in domains:
+            return _build_domain_loss(metadata, get_failure_domain(member))
+        return None
+
+    def build_record(metadata: Metadata) -> MemberRecord | None:
         # The node may have gained or lost its vote since the caller read `member`.
         current = metadata.members.get(name)
         updated = member.copy_etcd_ports(current) if member and current else member
-        if current == updated:
-            return None
-        domains = set(map(get_failure_domain, metadata.members.values()))
-        # Every write would need a second domain at once, although its node has not started.
-        if (
-            member is not None
-            and len(domains) == 1
-            and get_failure_domain(member) not in domains
-            and (record := _build_domain_loss(metadata, get_failure_domain(member)))
-        ):
-            return record
-        return MemberRecord(metadata.control_epoch, name, updated)
+        return None if current == updated else MemberRecord(metadata.control_epoch, name, updated)
 
     async with create_admin_client(connection) as client:
+        if build_loss_record(await client.get_metadata()):
+            await client.change_metadata(build_loss_record)
         await client.change_metadata(build_record)
 
 

@@ -218,6 +218,18 @@ def capture_history(state: LedgerState, unsealed_records: EncodedRecords) -> His
     )
 
 
+async def iterate_record_batches_backward(
+    history: History,
+    read_extent: ReadExtentFunction,
+    is_selected: Callable[[SealEntry], bool] = lambda _: True,
+) -> AsyncIterator[EncodedRecords]:
+    """Yield the unsealed records, and then those of each selected seal from the newest on."""
+    yield history.records
+    index = open_seal_index(history.seals, read_extent)
+    async for seal in index.iterate_seals(is_selected, is_newest_first=True):
+        yield decode_value(await read_extent(seal.records), EncodedRecords)
+
+
 async def read_sealed_records(
     read_extent: ReadExtentFunction, seal: Seal
 ) -> Iterator[tuple[int, Record]]:

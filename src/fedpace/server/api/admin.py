@@ -3,7 +3,7 @@
 import asyncio
 import math
 import sys
-from collections.abc import Mapping
+from collections.abc import Awaitable, Callable, Mapping
 from typing import Any, get_args
 from urllib.parse import parse_qsl
 
@@ -19,7 +19,9 @@ from fedpace.log.ledger_log import MAX_RECORD_BYTES
 from fedpace.policy.interface import Pace
 from fedpace.policy.resumption import is_resumable_change
 from fedpace.protocol.admin_messages import HistoryPurpose
+from fedpace.protocol.reasons import RefusedError
 from fedpace.rollout.labels import validate_label_record
+from fedpace.server.api.command_outcomes import Command, build_record_command
 from fedpace.server.api.late_steps import is_routine_change, wait_for_late_step
 from fedpace.server.config import validate_member
 from fedpace.server.http.extent_messages import (
@@ -63,10 +65,29 @@ async def authorize_administrator(
     return authorize(replica.state.metadata, header, read_only=read_only)
 
 
-async def yield_to_late_step(services: Services, request: Request) -> None:
-    """Delay a routine change, and refuse it if its token was revoked meanwhile."""
-    if await wait_for_late_step(services.replica):
+async def run_command(
+    services: Services,
+    request: Request,
+    command: Command | None,
+    commit_record: Callable[[], Awaitable[bool]],
+    *,
+    is_routine: bool = False,
+) -> bool:
+    """Return whether `command` took effect, through `commit_record` or an earlier attempt.
+
+    A routine one waits for a late step, and is refused if its token was revoked meanwhile.
+    """
+    if command is None:
+        return await commit_record()
+    if is_routine and command.is_current(services) and await wait_for_late_step(services.replica):
         await authorize_administrator(services, request)
+    try:
+        if command.is_current(services) and await commit_record():
+            return True
+    except (InputError, RefusedError):
+        if command.is_current(services):  # Otherwise an earlier attempt may be the cause.
+            raise
+    return await command.find_record(services) is not None
 
 
 class AdminApi:
@@ -100,8 +121,17 @@ class AdminApi:
     async def _commit_record(self, request: Request) -> Response:
         actor = await authorize_administrator(self._services, request)
         record = await request.read_json(_CONTROL_RECORD_TYPE, MAX_RECORD_BYTES)
-        if is_routine_change(self._replica.state, record):
-            await yield_to_late_step(self._services, request)
+        command = build_record_command(actor, record, self._replica.state.format_version)
+        is_valid = await run_command(
+            self._services,
+            request,
+            command,
+            lambda: self._validate_and_commit(actor, record),
+            is_routine=is_routine_change(self._replica.state, record),
+        )
+        return build_json_response({"is_valid": is_valid})
+
+    async def _validate_and_commit(self, actor: str, record: records.Record) -> bool:
         if isinstance(record, records.SettingsRecord):
             metadata = self._replica.state.metadata
             pace: Pace | None = self._validate_settings(record.settings)
@@ -123,8 +153,7 @@ class AdminApi:
             validate_label_record(self._replica.state, record)
         elif isinstance(record, records.DomainLossRecord):
             validate_domain_loss(self._replica.state.metadata, record)
-        is_valid = await self._services.audit_log.commit_change(actor, record)
-        return build_json_response({"is_valid": is_valid})
+        return await self._services.audit_log.commit_change(actor, record)
 
     def _validate_settings(self, settings: Settings) -> Pace:
         """Only voters need the hook's and the policy's modules, so only they refuse for good."""

@@ -1,6 +1,7 @@
 """The administration endpoints for a rollback, the channels, and the detection of an old copy."""
 
 import time
+from functools import partial
 
 import msgspec
 
@@ -15,7 +16,8 @@ from fedpace.protocol.admin_messages import (
 from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.protocol.rollout_status import ChannelRequest
 from fedpace.rollout import channels
-from fedpace.server.api.admin import authorize_administrator, yield_to_late_step
+from fedpace.server.api.admin import authorize_administrator, run_command
+from fedpace.server.api.command_outcomes import build_channel_command, build_rollback_command
 from fedpace.server.api.late_steps import ROUTINE_CHANNEL_ACTIONS
 from fedpace.server.http.routing import Route, get_model_prefix
 from fedpace.server.services import Services
@@ -47,16 +49,29 @@ class OperationsApi:
 
     async def _roll_back(self, request: Request) -> Response:
         actor = await authorize_administrator(self._services, request)
-        rollback, replica = await request.read_json(RollbackRequest), self._replica
-        deadline = time.monotonic() + _MAX_READ_SECONDS
+        rollback = await request.read_json(RollbackRequest)
+        is_pinned = rollback.is_pinned and channels.supports_channels(self._replica.state.metadata)
+        command = build_rollback_command(actor, rollback, is_pinned=is_pinned)
+        commit_record = partial(self._commit_rollback, actor, rollback, is_pinned=is_pinned)
+        if not await run_command(self._services, request, command, commit_record):
+            if command.is_current(self._services):  # Another attempt may still succeed.
+                raise UnavailableError(f"the rollback to version={rollback.version} was ignored")
+            return build_json_response(RollbackResult(None))
+        logged = await command.find_record(self._services)
+        if logged is None or logged.rollback_version is None:
+            raise UnavailableError("the rollback took effect; see `fedpace audit` for its version")
+        return build_json_response(RollbackResult(logged.rollback_version))
+
+    async def _commit_rollback(
+        self, actor: str, rollback: RollbackRequest, *, is_pinned: bool
+    ) -> bool:
+        deadline, replica = time.monotonic() + _MAX_READ_SECONDS, self._replica
         entry = await self._services.versions.get_entry(rollback.version)
         if not is_restorable(replica.state.metadata, entry.version):
-            if (result := self._find_result(rollback)).version is not None:
-                return build_json_response(result)
             raise RefusedError(Reason.PRUNED, f"version={entry.version} was pruned")
         incarnation = replica.incarnation
         weights = await self._copy_weights(entry, deadline)
-        await self._services.audit_log.commit_change(
+        return await self._services.audit_log.commit_change(
             actor,
             RollbackRecord(
                 node=replica.node_name,
@@ -66,21 +81,25 @@ class OperationsApi:
                 training=weights,
                 inference=weights,
                 control_epoch=rollback.control_epoch,
-                is_pinned=rollback.is_pinned and channels.supports_channels(replica.state.metadata),
+                is_pinned=is_pinned,
             ),
         )
-        return build_json_response(self._find_result(rollback))
 
     async def _change_channels(self, request: Request) -> Response:
         actor = await authorize_administrator(self._services, request)
-        change, replica = await request.read_json(ChannelRequest), self._replica
-        if change.action in ROUTINE_CHANNEL_ACTIONS:
-            await yield_to_late_step(self._services, request)
-        deadline, metadata = time.monotonic() + _MAX_READ_SECONDS, replica.state.metadata
-        if (
-            change.control_epoch != metadata.control_epoch
-        ):  # It may repeat a request that succeeded.
-            return build_json_response({"is_valid": False})
+        change = await request.read_json(ChannelRequest)
+        is_valid = await run_command(
+            self._services,
+            request,
+            build_channel_command(actor, change),
+            partial(self._commit_channel_change, actor, change),
+            is_routine=change.action in ROUTINE_CHANNEL_ACTIONS,
+        )
+        return build_json_response({"is_valid": is_valid})
+
+    async def _commit_channel_change(self, actor: str, change: ChannelRequest) -> bool:
+        deadline, replica = time.monotonic() + _MAX_READ_SECONDS, self._replica
+        metadata = replica.state.metadata
         record = channels.build_record(
             metadata, change, replica.node_name, replica.incarnation, replica.clock.get_time()
         )
@@ -97,8 +116,7 @@ class OperationsApi:
                 f"version={record.version} has no threshold, and a canary cannot get one; "
                 "release a version that `fedpace detection` lists with a threshold"
             )
-        is_valid = await self._services.audit_log.commit_change(actor, record)
-        return build_json_response({"is_valid": is_valid})
+        return await self._services.audit_log.commit_change(actor, record)
 
     async def _copy_weights(self, entry: VersionEntry, deadline: float) -> StoredWeights:
         """Store the inference weights again, since their old copies may be only in an archive."""
@@ -112,22 +130,3 @@ class OperationsApi:
         extent = await self._services.store.append("rollback", [content])
         # Release 0.2.0 served rounded weights. Without that form, they would be another model.
         return StoredWeights(entry.inference.digest, extent, entry.inference.compact)
-
-    def _find_result(self, rollback: RollbackRequest) -> RollbackResult:
-        """The valid record may be that of an earlier attempt whose answer was lost."""
-        state = self._replica.state
-        # An abort's version also restores weights, but is never a base version of its own.
-        sources = {
-            version: entry.restored_version
-            for version, entry in state.versions.items()
-            if version <= state.minimum_base_version
-        }
-        if (timeline := state.metadata.timeline) is not None:  # It outlasts `max_staleness`.
-            events = (event for event in timeline.events if event.restored_version is not None)
-            sources |= {event.version: event.restored_version for event in events}
-        versions = (
-            version
-            for version, source in sources.items()
-            if version > rollback.current_version and source == rollback.version
-        )
-        return RollbackResult(min(versions, default=None))
