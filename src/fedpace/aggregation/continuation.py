@@ -40,6 +40,18 @@ def get_served_weights(parent: Checkpoint) -> Vector:
     return parent.inference if parent.served is None else parent.served
 
 
+def get_served_change_version(selection: Selection, start: Checkpoint) -> int | None:
+    """Return `StepContext.served_change_version` for a step that begins with `start`."""
+    if (change := selection.served_change) is None:
+        return None
+    if start.policy is not None and not start.policy.is_rolled_back:
+        return change.version
+    if selection.probe_trial is not None and selection.probe_trial.should_restore:
+        return -1
+    is_served = (selection.served or selection.parent.inference).digest == change.digest
+    return -1 if is_served else selection.parent.version
+
+
 def load_policy_state(
     saved: SavedPolicy | None, policy: Policy, context: StepContext
 ) -> PolicyState:

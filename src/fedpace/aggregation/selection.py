@@ -20,6 +20,7 @@ from fedpace.ledger.updates import Outcome, UpdateNumbers
 from fedpace.model.schema import ModelSchema
 from fedpace.policy.interface import TrialResult
 from fedpace.rollout.exclusion import find_excluded_updates
+from fedpace.rollout.state import ServedChange
 from fedpace.serving.history import list_decisions, list_trial_results
 from fedpace.serving.step_inputs import ProbeTrial
 
@@ -47,6 +48,7 @@ class Selection:
     # None before format 3, and while a hook or the gate can change them during the step.
     # Under a gate with few validators: the parent's inference weights, if the policy checked them.
     served: StoredWeights | None
+    served_change: ServedChange | None  # From format 5 on.
     can_probe: bool
     probe_trial: ProbeTrial | None
     base_probes: dict[int, Probe]  # Those of the updates' base versions that are probes.
@@ -125,6 +127,7 @@ def select_updates(
         is_gated=inputs.is_gated,
         stale_count=gate.stale_count,
         served=inputs.served,
+        served_change=inputs.served_change,
         can_probe=inputs.can_probe,
         probe_trial=inputs.probe_trial,
         base_probes=base_probes,

@@ -19,6 +19,7 @@ from numpy.typing import NDArray
 
 from fedpace.aggregation.checkpoint import Checkpoint, SavedPolicy
 from fedpace.aggregation.continuation import (
+    get_served_change_version,
     get_served_weights,
     load_policy_state,
     mark_rollback,
@@ -196,6 +197,7 @@ def plan_step(selection: Selection, parent: Checkpoint) -> StepPlan:
         is_gated=selection.is_gated,
         stale_count=selection.stale_count,
         served_weights=_flatten_served_weights(selection, parent),
+        served_change_version=get_served_change_version(selection, parent),
         has_hook=bool(settings.evaluation.hook),
         statistics=parent.training[schema.get_mask("statistic", "variance")],
     )

@@ -25,6 +25,7 @@ from fedpace.rollout import channels, exclusion, stage_trials
 from fedpace.rollout.failures import apply_failure_record
 from fedpace.rollout.labels import apply_label_record
 from fedpace.rollout.state import Offer
+from fedpace.serving.step_inputs import observe_served_weights
 
 _MAX_ARCHIVE_GAP_COUNT = 1024
 _CURRENT_RULES = Rules()
@@ -56,9 +57,11 @@ def apply_record(state: LedgerState, sequence: int, record: Record) -> bool:
             return False
         add_updates(state, record, get_rules(metadata))
         return True
-    previous_settings = metadata.settings
+    previous_settings, step_key = metadata.settings, (metadata.version, metadata.control_epoch)
     is_event = get_rules(metadata).is_event(state, record)
     is_valid = _apply_other_record(state, record)
+    if step_key != (metadata.version, metadata.control_epoch):
+        observe_served_weights(metadata)
     if is_valid and is_event and metadata.timeline is not None:
         timeline.observe_record(metadata, metadata.timeline, record, previous_settings)
     return is_valid

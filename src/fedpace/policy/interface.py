@@ -110,6 +110,9 @@ class StepContext:
     statistics_version: int = 0
     # Those of the last step, served or not. They equal `parameters` at a start or a rollback.
     inference_parameters: Vector = field(default_factory=lambda: np.zeros(0, np.float32))
+    # The current version at the last change of the served weights, by the gate or an operator. At
+    # a start or a rollback it is -1 if `parameters` are served, else `version`. None: format 4.
+    served_change_version: int | None = None
 
 
 @dataclass(frozen=True)

@@ -85,6 +85,13 @@ class Abort(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     cause: str
 
 
+class ServedChange(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The stable weights got `digest` while `version` was current, or else -1."""
+
+    digest: bytes
+    version: int
+
+
 class Channels(msgspec.Struct, forbid_unknown_fields=True):
     """`Metadata.inference_version` is the stable channel."""
 
@@ -93,6 +100,8 @@ class Channels(msgspec.Struct, forbid_unknown_fields=True):
     last_abort: Abort | None = None
     release_count: int = 0
     trial_count: int = 0
+    # From format 5 on; see `fedpace.serving.step_inputs.observe_served_weights`.
+    served_change: ServedChange | None = None
 
     def list_offers(self) -> list[Offer]:
         offers = self.accepted, self.release.offer if self.release else None

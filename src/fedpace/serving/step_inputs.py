@@ -4,6 +4,7 @@ from typing import NamedTuple
 
 from fedpace.ledger.records import Evidence, StoredWeights
 from fedpace.ledger.state import Metadata
+from fedpace.rollout.state import ServedChange
 from fedpace.serving.loss_review import get_baseline
 from fedpace.serving.requests import can_probe
 from fedpace.serving.state import SlowClasses
@@ -27,6 +28,23 @@ class StepInputs(NamedTuple):
     can_probe: bool = False
     probe_trial: ProbeTrial | None = None
     diverged_version: int = -1
+    served_change: ServedChange | None = None  # From format 5 on.
+
+
+def observe_served_weights(metadata: Metadata) -> None:
+    """Tell the next step of a change of the stable weights, whichever record made it.
+
+    Call it after each record that invalidates a running step.
+    """
+    channels, digest = metadata.channels, metadata.inference.digest
+    if metadata.format_version < 5:
+        return
+    if channels.served_change is None:  # Format 4 did not store when they changed.
+        start_version = metadata.timeline.restart_version if metadata.timeline else 0
+        is_start = metadata.inference_version == start_version
+        channels.served_change = ServedChange(digest, -1 if is_start else metadata.version)
+    elif channels.served_change.digest != digest:
+        channels.served_change = ServedChange(digest, metadata.version)
 
 
 def get_step_inputs(metadata: Metadata) -> StepInputs:
@@ -41,9 +59,20 @@ def get_step_inputs(metadata: Metadata) -> StepInputs:
             gate.should_restore,
         )
     # Before the first version, nothing has updated `is_gated`.
-    is_gated = gate.is_gated or can_probe(metadata)
+    is_gated, served_change = gate.is_gated or can_probe(metadata), None
+    if metadata.format_version >= 5:
+        is_gated |= metadata.settings.validation.mode == "required"
+        served_change = metadata.channels.served_change or ServedChange(
+            metadata.inference.digest, -1
+        )
     is_protected = is_gated or bool(metadata.settings.evaluation.hook)
     served = None if is_protected else metadata.inference
     return StepInputs(
-        gate.is_validated, is_gated, served, can_probe(metadata), probe_trial, gate.diverged_version
+        gate.is_validated,
+        is_gated,
+        served,
+        can_probe(metadata),
+        probe_trial,
+        gate.diverged_version,
+        served_change,
     )

@@ -13,7 +13,7 @@ from fedpace.policy.two_loop.options import DEFAULT_LEARNING_RATE, Options
 from fedpace.policy.two_loop.plan import FULL, HeaderState, plan_version
 from fedpace.policy.two_loop.preconditioner import Preconditioner
 from fedpace.policy.two_loop.progress import measure_signal
-from fedpace.policy.two_loop.restart import RestartState, review_training
+from fedpace.policy.two_loop.restart import RestartState, discard_replaced_start, review_training
 from fedpace.policy.two_loop.storage import decode_state, encode_state
 from fedpace.policy.two_loop.weighting import extend_usual_norm
 
@@ -71,13 +71,13 @@ class TwoLoopPolicy(Options, frozen=True):
         sums: Vector,
     ) -> StepResult:
         state = self._discard_launch_wait(state, context)
-        plan = plan_version(_load_header(state), context, batch, self)
+        header, restart = _load_header(state), decode_state(state["restart"], RestartState)
+        restart = discard_replaced_start(restart, context, int(header.clock.versions[-1]))
+        plan = plan_version(header, context, batch, self)
         header, timing = plan.state, plan.timing
         model = decode_state(state["model"], ModelState)
         model = model._replace(average=context.inference_parameters)
-        restart, must_restart = review_training(
-            decode_state(state["restart"], RestartState), context, model.average, header.usual
-        )
+        restart, must_restart = review_training(restart, context, model.average, header.usual)
         if must_restart:
             header = HeaderState(
                 header.clock,

@@ -26,7 +26,8 @@ _EMPTY = np.zeros(0, np.float32)
 
 
 class RestartState(NamedTuple):
-    # The first weights, or the inference weights when the gate found harm. An acceptance drops it.
+    # The first weights, or the inference weights when the gate found harm. An acceptance drops it,
+    # and so does any other change of the served weights if `is_served`.
     start: Vector
     version: int  # Trials of candidates up to this version have been considered.
     radius_multiplier: float = 1.0
@@ -35,12 +36,25 @@ class RestartState(NamedTuple):
     min_norm: float = math.inf  # The lowest median norm since the last acceptance or restart.
 
 
+def discard_replaced_start(
+    state: RestartState, context: StepContext, last_version: int
+) -> RestartState:
+    """`last_version` is the one that the policy's last step published, or that it starts from."""
+    change_version = context.served_change_version
+    if state.is_served and change_version is not None and change_version >= last_version:
+        return RestartState(_EMPTY, state.version, state.radius_multiplier, False)
+    return state
+
+
 def review_training(
     state: RestartState, context: StepContext, average: Vector, usual: WeightingState
 ) -> tuple[RestartState, bool]:
     """Return the state, and whether training must return to `state.start`."""
     if not context.is_gated:
-        return RestartState(_EMPTY, context.version, state.radius_multiplier, False), False
+        # A hook or a pin can keep `start` served until validators appear.
+        is_served = state.is_served and context.served_change_version is not None
+        start = state.start if is_served else _EMPTY
+        return RestartState(start, context.version, state.radius_multiplier, is_served), False
     for trial in context.trials:
         if trial.candidate_version <= state.version:
             continue
