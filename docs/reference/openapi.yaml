@@ -27,6 +27,8 @@ paths:
       responses:
         "200":
           description: The schema. It never changes.
+          headers:
+            Fedpace-Schema-Signature: {required: true, schema: {type: string, pattern: "^[0-9a-f]{128}$"}}
           content:
             application/json:
               schema: {$ref: "#/components/schemas/ModelSchema"}
@@ -41,6 +43,8 @@ paths:
       summary: The current versions, and whether to train.
       parameters:
         - {name: Fedpace-Failure, in: header, schema: {type: string, pattern: "^[a-z0-9_]{1,32}$"}}
+        - {name: Fedpace-Further-Failures, in: header, schema: {type: string}, example: "no_data,storage"}
+        - {name: Fedpace-Failed-Version, in: header, schema: {$ref: "#/components/schemas/Version"}}
         - {name: Fedpace-Features, in: header, schema: {type: string}, example: "validation, compact"}
         - {name: Fedpace-Cohort, in: header, schema: {type: string, pattern: "^[A-Za-z0-9._-]{1,32}$"}}
         - &schema_digest

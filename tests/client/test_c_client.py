@@ -507,6 +507,19 @@ def test_configuration_has_defaults_and_a_failure_is_sent_until_answered(
     assert all(b"fedpace-features: configuration\r" in request for request in requests)
 
 
+def test_job_failure_does_not_replace_the_failure_of_a_version(run_call):
+    offer = format_vector(
+        "train", digest=DIGEST, inference_digest=DIGEST, inference_version=5, length=len(PAYLOAD)
+    )
+    script = DISCONNECT.join([offer, format_range(0), format_range(0), offer, offer])
+    requests = run_call("failures", script)["requests"].decode().split("check-in/")[1:]
+    assert [dict(re.findall(r"fedpace-(\S*fail\S+): (\S+)", item)) for item in requests] == [
+        {},
+        {"failure": "inference", "further-failures": "no_data,storage", "failed-version": "5"},
+        {},
+    ]
+
+
 @pytest.mark.parametrize("name", SIGNED_CHECK_INS)
 def test_only_signed_inference_weights_are_offered(run_call, monkeypatch, name):
     monkeypatch.setenv("FEDPACE_MODEL_KEY", MODEL_KEY)

@@ -26,7 +26,7 @@ from tests.support.protocol_vectors import (
     format_response,
     format_vector,
 )
-from tests.support.signatures import MODEL_KEY, SIGNED_CHECK_INS
+from tests.support.signatures import MODEL_KEY, SIGNED_CHECK_INS, format_schema
 from tests.support.waiting import wait_until_async
 
 SCHEMA = ModelSchema((TensorSpec("weight", (2, 2)), TensorSpec("mean", (3,), "statistic")))
@@ -112,6 +112,21 @@ async def test_check_in_without_a_valid_signature_is_retried(nodes, create_clien
     )
     with pytest.raises(InputError, match="model_key must be"):
         create_client(model_key=MODEL_KEY[:-2])
+
+
+@pytest.mark.parametrize(
+    "tensors",
+    [
+        SCHEMA.tensors[::-1],
+        (TensorSpec("weight", (4,)), SCHEMA.tensors[1]),
+        (TensorSpec("weight", (2, 2), dtype="int8"), SCHEMA.tensors[1]),
+    ],
+    ids=["order", "shape", "dtype"],
+)
+async def test_requested_schema_needs_its_signature(create_client, tensors):
+    unsigned = format_response(200, msgspec.json.encode(ModelSchema(tensors)))
+    responses = unsigned, format_schema(ModelSchema(tensors), SCHEMA), format_schema(SCHEMA, SCHEMA)
+    assert await create_client(*responses, model_key=MODEL_KEY).get_schema() == SCHEMA
 
 
 async def test_check_in_announces_only_what_the_caller_names(nodes, create_client):

@@ -2,7 +2,7 @@
 
 import msgspec
 
-from fedpace.protocol.messages import CheckIn
+from fedpace.protocol.messages import SCHEMA_SIGNATURE_HEADER, CheckIn
 from fedpace.protocol.signatures import ModelSigner, encode_signed_fields
 from tests.support.protocol_vectors import format_response
 
@@ -22,6 +22,12 @@ def _format_check_in(check_in, signer=_SIGNER, model_name="model", **changes):
     r, s = signer.sign_fields(encode_signed_fields(model_name, check_in))
     changed = msgspec.structs.replace(check_in, **({"signature_r": r, "signature_s": s} | changes))
     return format_response(200, msgspec.json.encode(changed))
+
+
+def format_schema(schema, signed_schema):
+    signature = _SIGNER.sign_schema("model", signed_schema)
+    header_line = f"{SCHEMA_SIGNATURE_HEADER}: {signature}"
+    return format_response(200, msgspec.json.encode(schema), header_line)
 
 
 SIGNED_CHECK_INS = {

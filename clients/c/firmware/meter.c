@@ -108,6 +108,9 @@ static fedpace_status install_model(const fedpace_offer *offer) {
     if (!is_installed(&offer->inference)) {
         if (!is_due) return FEDPACE_OK;
         const fedpace_status status = download_model(&offer->inference);
+        if (status == FEDPACE_STORAGE_ERROR) {
+            fedpace_report_failure(&client, FEDPACE_FAILURE_INFERENCE, &offer->inference);
+        }
         if (status != FEDPACE_OK) return status;
         const fedpace_storage previous_flash = served_flash;
         served_flash = spare_flash;
@@ -271,7 +274,7 @@ void run_meter(const device_record *record) {
             continue;
         }
         log_failure(status);
-        client.failure = classify_failure(status);
+        fedpace_report_failure(&client, classify_failure(status), NULL);
         sleep_milliseconds(NULL, pause_milliseconds);
         if (pause_milliseconds < MAX_PAUSE_MILLISECONDS / 2) pause_milliseconds *= 2;
     }

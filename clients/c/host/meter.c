@@ -196,7 +196,9 @@ static bool is_obsolete(const fedpace_refusal *refusal) {
 /* The pause doubles until an update is acknowledged, because each job downloads a model. */
 static void discard_job(void) {
     printf("refused reason=%s\n", client.refusal.reason);
-    if (!client.refusal.should_check_in) client.failure = FEDPACE_FAILURE_DIVERGED;
+    if (!client.refusal.should_check_in) {
+        fedpace_report_failure(&client, FEDPACE_FAILURE_DIVERGED, NULL);
+    }
     state.phase = PHASE_CHECK_IN;
     save_state();
     client.platform->sleep(client.platform->context, pause_milliseconds);

@@ -259,13 +259,16 @@ typedef struct {
     /* Check-ins and uploads set it. It proves to a node that was restored from an old copy what
      * that node has lost. Restoring any earlier value after a reboot is optional. */
     char position[FEDPACE_POSITION_BYTES];
-    /* Set it after a failure. The next check-in reports it, and resets it once it is answered. */
+    /* Holds one failure, so prefer fedpace_report_failure(). A check-in or a download passes it
+     * to that function. A download or an answered check-in resets it. */
     fedpace_failure failure;
 
     /* Private. */
     const fedpace_config *config;
     const fedpace_platform *platform;
     uint64_t offered_versions[2];
+    uint64_t requested_version; /* Of the last inference download, plus 1. 0: none. */
+    uint64_t failed_version;    /* Of FEDPACE_FAILURE_INFERENCE, plus 1. 0: unknown. */
     uint32_t downloaded_bytes; /* Since the last acknowledged upload. */
     uint32_t host_index;
     uint32_t failure_count;
@@ -279,6 +282,7 @@ typedef struct {
     size_t buffer_end;
     /* The inference downloads after which a rollback has reached the firmware. */
     uint8_t rollback_download_count;
+    uint8_t failure_mask; /* Bit N: the fedpace_failure N + 1 awaits an answered check-in. */
     uint8_t lost_body_count; /* Upload bodies that failed, less those acknowledged since. */
     uint8_t corruption_count; /* Corrupt downloads, less the intact ones since. */
     bool has_progressed;     /* Whether the current attempt has raised transfer_offset. */
@@ -296,6 +300,14 @@ fedpace_status fedpace_initialize(fedpace_client *client, const fedpace_config *
 
 /* Gets the current versions. They are never below ones that `client` has already seen. */
 fedpace_status fedpace_check_in(fedpace_client *client, fedpace_offer *offer);
+
+/* The next check-in reports each such failure, until one is answered.
+ *
+ * FEDPACE_FAILURE_INFERENCE refers to `model`. NULL stands for the last inference weights that
+ * were passed to fedpace_download(), or for client.installed_versions if that is higher.
+ */
+void fedpace_report_failure(fedpace_client *client, fedpace_failure failure,
+                            const fedpace_model *model);
 
 /* Writes `model` to `storage` from *offset on, then reads it back and verifies its digest.
  *

@@ -32,12 +32,34 @@ static void write_features(fedpace_client *client) {
     }
 }
 
-static void write_failure(fedpace_client *client) {
+void fedpace_report_failure(fedpace_client *client, fedpace_failure failure,
+                            const fedpace_model *model) {
+    if (failure == FEDPACE_NO_FAILURE) return;
+    client->failure_mask |= (uint8_t)(1u << (get_minimum(failure, FEDPACE_FAILURE_OTHER) - 1));
+    if (failure != FEDPACE_FAILURE_INFERENCE) return;
+    const uint64_t installed_version = client->installed_versions[FEDPACE_INFERENCE];
+    uint64_t version = client->requested_version;
+    if (installed_version && installed_version >= version) version = installed_version + 1;
+    if (model) version = model->version + 1;
+    if (version > client->failed_version) client->failed_version = version;
+}
+
+/* "inference" is first, since it can abort a release and every node reads the first header. */
+static void write_failures(fedpace_client *client) {
     static const char *const names[] = {"out_of_memory", "no_data",       "diverged",  "storage",
                                         "interrupted",   "configuration", "inference", "other"};
-    if (client->failure == FEDPACE_NO_FAILURE) return;
-    fedpace_write_text(client, "\r\nfedpace-failure: ");
-    fedpace_write_text(client, names[get_minimum(client->failure, FEDPACE_FAILURE_OTHER) - 1]);
+    static const char *const prefixes[] = {"\r\nfedpace-failure: ",
+                                           "\r\nfedpace-further-failures: ", ","};
+    uint32_t written_count = 0;
+    for (unsigned count = 0; count < FEDPACE_FAILURE_OTHER; count++) {
+        const unsigned index = (FEDPACE_FAILURE_INFERENCE - 1 + count) % FEDPACE_FAILURE_OTHER;
+        if (!(client->failure_mask >> index & 1)) continue;
+        fedpace_write_text(client, prefixes[get_minimum(written_count++, 2)]);
+        fedpace_write_text(client, names[index]);
+    }
+    if (!client->failed_version) return;
+    fedpace_write_text(client, "\r\nfedpace-failed-version: ");
+    fedpace_write_integer(client, client->failed_version - 1);
 }
 
 static void convert_configuration(const fedpace_config *config, const fedpace_message *message,
@@ -147,7 +169,7 @@ static fedpace_status attempt_check_in(fedpace_client *client, fedpace_offer *of
     fedpace_write_position(client);
     write_highest_version(client);
     write_features(client);
-    write_failure(client);
+    write_failures(client);
     fedpace_write_schema_digest(client);
     fedpace_finish_headers(client);
     const fedpace_status status = fedpace_read_json_response(client, &message);
@@ -173,6 +195,7 @@ static fedpace_status attempt_check_in(fedpace_client *client, fedpace_offer *of
     convert_offer(&message, offer);
     convert_configuration(client->config, &message, offer->configuration);
     client->failure = FEDPACE_NO_FAILURE;
+    client->failed_version = client->failure_mask = 0;
     client->retry_interval_milliseconds = get_minimum(
         GET_MILLISECONDS(&message, RETRY_INTERVAL_SECONDS), FEDPACE_UNKNOWN_INTERVAL - 1);
     if (client->rollback_download_count || client->installed_versions[FEDPACE_INFERENCE] <
@@ -189,6 +212,7 @@ static fedpace_status attempt_check_in(fedpace_client *client, fedpace_offer *of
 
 fedpace_status fedpace_check_in(fedpace_client *client, fedpace_offer *offer) {
     fedpace_status status;
+    fedpace_report_failure(client, client->failure, NULL);
     do status = attempt_check_in(client, offer);
     while (fedpace_continue_check_in(client, status));
     return status;

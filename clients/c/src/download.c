@@ -103,11 +103,15 @@ fedpace_status fedpace_download(fedpace_client *client, const fedpace_model *mod
     const bool is_installed = model->kind != FEDPACE_CANDIDATE;
     uint32_t highest_offset = *offset;
     fedpace_status status;
+    /* It refers to an earlier model, and the firmware may overwrite it after this call. */
+    fedpace_report_failure(client, client->failure, NULL);
+    client->failure = FEDPACE_NO_FAILURE;
     if ((unsigned)model->kind > FEDPACE_CANDIDATE || *offset > fedpace_get_download_length(model)) {
         return FEDPACE_INVALID_ARGUMENT;
     }
     if (is_installed && model->version < client->installed_versions[model->kind])
         return FEDPACE_OUTDATED;
+    if (model->kind == FEDPACE_INFERENCE) client->requested_version = model->version + 1;
     do status = attempt_download(client, model, storage, offset, &highest_offset);
     while (fedpace_continue_call(client, status));
     if (status == FEDPACE_OK && model->kind == FEDPACE_INFERENCE && client->rollback_download_count)

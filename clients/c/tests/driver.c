@@ -11,7 +11,7 @@
  * validates and uploads as the offer says. The call "inference" downloads OFFSET times. The call
  * "outage" checks in, and then repeats an upload until it is answered, at most 100 times. The
  * call "restarted" repeats a check-in likewise, and "corrupt" a download. The call "configured"
- * declares job options and reports a failure.
+ * declares job options and reports a failure. The call "failures" reports several in one cycle.
  */
 #include <inttypes.h>
 #include <math.h>
@@ -166,6 +166,20 @@ static fedpace_status report_failure(fedpace_client *client, fedpace_offer *offe
     return fedpace_check_in(client, offer);
 }
 
+/* Fails on the inference weights, then in the job, and checks in twice. */
+static fedpace_status report_failures(fedpace_client *client, const fedpace_storage *storage,
+                                      fedpace_offer *offer) {
+    uint32_t offsets[2] = {0};
+    fedpace_check_in(client, offer);
+    fedpace_download(client, &offer->inference, storage, &offsets[0]);
+    client->failure = FEDPACE_FAILURE_INFERENCE;
+    fedpace_download(client, &offer->training, storage, &offsets[1]);
+    client->failure = FEDPACE_FAILURE_NO_DATA;
+    fedpace_report_failure(client, FEDPACE_FAILURE_STORAGE, NULL);
+    fedpace_check_in(client, offer);
+    return fedpace_check_in(client, offer);
+}
+
 /* Checks in, downloads the inference weights `count` times, and checks in again. */
 static fedpace_status download_between_check_ins(fedpace_client *client,
                                                  const fedpace_storage *storage,
@@ -268,6 +282,7 @@ int main(int argument_count, char **arguments) {
         status = is_cycle                    ? run_cycle(&client, &storage, &offer, &receipt)
                  : is_configured             ? report_failure(&client, &offer)
                  : !strcmp(call, "check-in") ? fedpace_check_in(&client, &offer)
+                 : !strcmp(call, "failures") ? report_failures(&client, &storage, &offer)
                  : !strcmp(call, "metrics")  ? report_metrics(&client, &storage)
                  : !strcmp(call, "outage")   ? repeat_upload(&client, &update, &storage, &receipt)
                  : !strcmp(call, "restarted") ? repeat_check_in(&client, &offer)

@@ -4,6 +4,7 @@ Every method retries across nodes. It raises RefusedError for a permanent refusa
 UnavailableError at the deadline of its RetryPolicy.
 """
 
+import itertools
 import ssl
 from collections.abc import Callable, Iterable, Sequence
 from dataclasses import dataclass, replace
@@ -84,7 +85,8 @@ class DeviceOptions(TypedDict, total=False):
     # Default: the client requests the model's schema, and the caller finds its tensors by name.
     schema: ModelSchema | None
     # The output of `fedpace model key`. A check-in then counts only if its inference weights are
-    # signed with that key. Default: the client trusts whoever answers.
+    # signed with that key, and so does a requested schema. Default: the client trusts whoever
+    # answers.
     model_key: str | None
     training_version: int  # The training version that was installed before a restart.
     inference_version: int  # The same for the served version.
@@ -145,7 +147,12 @@ class AsyncDeviceClient:
             from fedpace.protocol.signatures import ModelVerifier  # Its dependency is optional.
 
             self._verifier = ModelVerifier(model_name, model_key)
-        self._failure_code: FailureCode | None = None  # For the next check-in.
+        # For the next check-in: each code with the number of its latest report.
+        self._failure_numbers: dict[FailureCode, int] = {}
+        self._failure_counter = itertools.count()
+        self._failed_version: int | None = None  # Of FailureCode.INFERENCE.
+        # The inference version that the caller last requested, or had before a restart.
+        self._requested_version = options.get("inference_version")
         self._downloaded_bytes = 0  # Since the last acknowledged upload.
 
     async def __aenter__(self) -> Self:
@@ -164,15 +171,28 @@ class AsyncDeviceClient:
     async def get_schema(self) -> ModelSchema:
         """Return the names, shapes and roles of the tensors in the flat vector."""
         if self._schema is None:
-            path = f"{self._model_path}/schema"
-            self._schema = await self._transport.request_json("GET", path, ModelSchema)
+            self._schema = await self._transport.run_with_retries(self._attempt_schema_request)
         return self._schema
 
-    async def check_in(self, features: Iterable[Feature | str] = ()) -> CheckIn:
+    async def _attempt_schema_request(self, url: str) -> ModelSchema:
+        exchange = Exchange("GET", f"{self._model_path}/schema")
+        await self._transport.send_request(url, exchange)
+        schema = exchange.decode_response(ModelSchema)
+        signature = exchange.response_headers.get(messages.SCHEMA_SIGNATURE_HEADER, "")
+        if self._verifier is not None and not self._verifier.is_schema_signed(schema, signature):
+            raise TransientError(
+                "the schema is not signed with model_key; nodes before release 0.5.0 do not sign "
+                "it, so pass the option `schema` for those"
+            )
+        return schema
+
+    async def check_in(
+        self, features: Iterable[Feature | str] = (), *, should_retry: bool = True
+    ) -> CheckIn:
         """Return the current version. A response that a newer one has overtaken is discarded.
 
         `features` names what the caller supports: "compact", "configuration", "deadline" and
-        "validation".
+        "validation". Without `should_retry`, the call makes one attempt.
         """
         headers = dict(self._layout_headers)
         signature = {Feature.SIGNATURE} if self._verifier else set()
@@ -180,18 +200,33 @@ class AsyncDeviceClient:
             headers[messages.FEATURES_HEADER] = ",".join(feature_names)
         if self._cohort is not None:
             headers[validation.COHORT_HEADER] = self._cohort
-        if (failure_code := self._failure_code) is not None:
-            headers[messages.FAILURE_HEADER] = failure_code.value
+        sent_numbers = dict(self._failure_numbers)
+        headers |= messages.format_failure_headers(sent_numbers.keys(), self._failed_version)
         check_in = await self._transport.run_with_retries(
-            partial(self._attempt_check_in, headers), is_check_in=True
+            partial(self._attempt_check_in, headers), is_check_in=True, should_retry=should_retry
         )
-        if self._failure_code is failure_code:
-            self._failure_code = None
+        for code, number in sent_numbers.items():
+            if self._failure_numbers.get(code) == number:  # It was not reported again meanwhile.
+                del self._failure_numbers[code]
         return check_in
 
-    def report_failure(self, code: FailureCode | str) -> None:
-        """Tell the coordinator with the next check-in. Only the latest code is kept."""
-        self._failure_code = parse_failure_code(code)
+    def report_failure(self, code: FailureCode | str, version: int | None = None) -> None:
+        """Tell the coordinator with the next check-in. Each code is kept until one is answered.
+
+        `version` is the model that "inference" refers to. Default: that of the last call of
+        `download_inference_model`. Of several versions, the highest is kept.
+        """
+        if version is not None and not 0 <= version < 2**63:
+            raise InputError(f"version must be from 0 to 2**63 - 1, got {version}")
+        failure_code = parse_failure_code(code)
+        if failure_code is FailureCode.INFERENCE:
+            versions = [self._requested_version if version is None else int(version)]
+            if failure_code in self._failure_numbers:
+                versions.append(self._failed_version)
+            self._failed_version = max(
+                (item for item in versions if item is not None), default=None
+            )
+        self._failure_numbers[failure_code] = next(self._failure_counter)
 
     async def _attempt_check_in(self, headers: dict[str, str], url: str) -> CheckIn:
         headers[messages.POSITION_HEADER] = self.position
@@ -250,6 +285,8 @@ class AsyncDeviceClient:
     async def _install_model(self, kind: WeightsKind, check_in: CheckIn) -> Model:
         offer = payloads.select_offer(check_in, kind)
         self._validate_version(kind, offer.version)
+        if kind == "inference":
+            self._requested_version = offer.version
         model = await self._download_weights(offer)
         # A concurrent download of a newer version may have finished first.
         self._validate_version(kind, offer.version)
@@ -473,9 +510,9 @@ class DeviceClient:
     def position(self) -> str:
         return self._client.position
 
-    def report_failure(self, code: FailureCode | str) -> None:
-        """Tell the coordinator with the next check-in. Only the latest code is kept."""
-        self._client.report_failure(code)
+    def report_failure(self, code: FailureCode | str, version: int | None = None) -> None:
+        """See `AsyncDeviceClient.report_failure`."""
+        self._client.report_failure(code, version)
 
     def __enter__(self) -> Self:
         return self

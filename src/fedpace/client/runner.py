@@ -4,10 +4,10 @@ import asyncio
 import logging
 import math
 import time
-from collections.abc import Awaitable, Callable, Iterable
+from collections.abc import Awaitable, Callable, Coroutine, Iterable
 from dataclasses import dataclass
 from functools import partial
-from typing import Any, TypedDict, Unpack
+from typing import Any, TypedDict, TypeVar, Unpack
 
 from fedpace.client.blocking import CallingThread, call_in_thread_pool
 from fedpace.client.device import (
@@ -17,8 +17,8 @@ from fedpace.client.device import (
     Model,
     parse_features,
 )
+from fedpace.client.installer import ModelInstaller
 from fedpace.client.job import Job, TrainingResult, ValidationResult
-from fedpace.client.payloads import WeightsOffer, select_offer
 from fedpace.errors import FedpaceError, InputError, UnavailableError
 from fedpace.model.schema import Vector
 from fedpace.protocol.messages import CheckIn, FailureCode, Feature
@@ -47,12 +47,17 @@ _DIVERGED_REASONS = frozenset({Reason.NON_FINITE, Reason.NORM_TOO_LARGE})
 # After a cycle without an update. It doubles, because each repetition downloads a model.
 _INITIAL_PAUSE_SECONDS = 1.0
 _MAXIMUM_PAUSE_SECONDS = 3600.0
+# The time between check-ins during one transfer. It doubles, since they share a slow link with it.
+_INITIAL_POLL_SECONDS, _MAXIMUM_POLL_SECONDS = 30.0, 600.0
+
+_Result = TypeVar("_Result")
 
 _logger = logging.getLogger(__name__)
 
 
 class RunOptions(TypedDict, total=False):
     # Receives the tensors and the version of each served model that the device should predict with.
+    # After JobFailedError, it is called again at each check-in.
     install: Callable[[Tensors, int], object]
     # Replaces `install`, and also receives that version's threshold, or None while it has none. A
     # change of the threshold alone calls it too.
@@ -120,11 +125,13 @@ class _Runner:
             self._features |= {Feature.VALIDATION}
         self._summary = DeviceSummary()
         self._pause_seconds = _INITIAL_PAUSE_SECONDS
-        self._installed_digest, self._install_seconds = "", -math.inf
-        self._installed_version, self._usual_call_count = 0, 1
-        self._installed_threshold: float | None = None
-        # The served model and the last candidate, which becomes the served one if it is accepted.
-        self._held_models: list[tuple[WeightsOffer, Model]] = []
+        self._usual_call_count = 1
+        self._retry_interval_seconds = 0.0  # Of the latest check-in.
+        has_threshold = options.get("install_detector") is not None
+        self._can_install = has_threshold or options.get("install") is not None
+        self._installer = ModelInstaller(
+            client, self._install_model if self._can_install else None, has_threshold=has_threshold
+        )
 
     async def run_cycles(self) -> DeviceSummary:
         update_limit = self._options.get("update_count", math.inf)
@@ -155,15 +162,15 @@ class _Runner:
             level = logging.WARNING if error.reason in _DIVERGED_REASONS else logging.INFO
             _logger.log(level, "device %s was refused: %s", self._client.device_id, error)
         except JobFailedError as error:
-            self._report_failure(error)
+            self._report_failure(error, self._installer.get_installed_version())
         except FedpaceError as error:
             return self._handle_outage(error)
         return self._take_pause()
 
-    def _report_failure(self, error: JobFailedError) -> None:
+    def _report_failure(self, error: JobFailedError, version: int | None = None) -> None:
         _logger.warning("device %s failed: %s", self._client.device_id, error)
         self._summary.failure_count += 1
-        self._client.report_failure(error.code)
+        self._client.report_failure(error.code, version)
 
     def _handle_outage(self, error: FedpaceError) -> float:
         """Return the delay before the next request, or raise `error` if it is no outage."""
@@ -179,17 +186,7 @@ class _Runner:
 
     async def _run_cycle(self) -> float:
         check_in = await self._client.check_in(self._features)
-        if self._validate is not None and check_in.validation_trial is not None:
-            await self._run_validation(check_in, self._validate)
-        if (install := self._options.get("install")) is not None:
-            await self._install_served_model(check_in, install)
-        if (install_detector := self._options.get("install_detector")) is not None:
-            threshold = check_in.inference_threshold
-            await self._install_served_model(
-                check_in,
-                lambda tensors, version: install_detector(tensors, version, threshold),
-                threshold,
-            )
+        await self._handle_served_model(check_in)
         if check_in.action == "wait":
             return check_in.retry_after_seconds
         if not await self._run_job(check_in):
@@ -197,22 +194,76 @@ class _Runner:
         self._pause_seconds = _INITIAL_PAUSE_SECONDS
         return 0.0
 
+    async def _handle_served_model(self, check_in: CheckIn) -> None:
+        self._retry_interval_seconds = check_in.retry_interval_seconds or 0.0
+        if self._installer.is_withdrawn(check_in):  # The candidate's download could delay it.
+            await self._installer.install_due_model(check_in)
+        if self._validate is not None and check_in.validation_trial is not None:
+            await self._run_validation(check_in, self._validate)
+        await self._installer.install_due_model(check_in)
+
+    async def _install_model(self, model: Model, threshold: float | None) -> bool:
+        tensors = await self._copy_tensors(model)
+        if (install_detector := self._options.get("install_detector")) is not None:
+            install = partial(install_detector, tensors, model.version, threshold)
+        else:
+            install = partial(self._options["install"], tensors, model.version)
+        try:
+            await self._call_function(install)
+        except JobFailedError as error:  # The device still trains.
+            self._report_failure(error, model.version)
+            return False
+        return True
+
+    async def _run_transfer(self, transfer: Coroutine[Any, Any, _Result]) -> _Result:
+        """Check in while `transfer` lasts, so that it cannot hide a rollback or an abort."""
+        task = asyncio.create_task(transfer)
+        poll_seconds, delay_seconds = _INITIAL_POLL_SECONDS, 0.0
+        try:
+            while self._can_install:
+                interval_seconds = self._options.get("interval_seconds", 0.0)
+                timeout_seconds = max(
+                    poll_seconds, delay_seconds, interval_seconds, self._retry_interval_seconds
+                )
+                if (await asyncio.wait([task], timeout=timeout_seconds))[0]:
+                    break
+                poll_seconds = min(2 * poll_seconds, _MAXIMUM_POLL_SECONDS)
+                delay_seconds = await self._poll_served_model()
+            return await task
+        finally:
+            task.cancel()
+            await asyncio.gather(task, return_exceptions=True)
+
+    async def _poll_served_model(self) -> float:
+        """Return the least delay before the next poll. The job in progress is the only one."""
+        try:
+            check_in = await self._client.check_in(self._features, should_retry=False)
+            await self._handle_served_model(check_in)
+        except FedpaceError as error:
+            self._tolerate_error(error, "cannot get the served model")
+            return _get_retry_after(error)
+        return 0.0
+
     async def _copy_tensors(self, model: Model) -> Tensors:
         return (await self._client.get_schema()).split_vector(model.weights.copy())
 
     async def _run_validation(self, check_in: CheckIn, validate: ValidateFunction) -> None:
-        """A failed request does not stop the cycle."""
+        """A failed request or JobFailedError does not stop the cycle."""
         try:
-            served = await self._copy_tensors(await self._get_served_model(check_in))
-            candidate_model = await self._client.download_candidate_model(check_in)
-            self._held_models[1:] = [(select_offer(check_in, "candidate"), candidate_model)]
-            candidate = await self._copy_tensors(candidate_model)
+            served = await self._copy_tensors(await self._installer.get_served_model(check_in))
+            candidate = await self._copy_tensors(await self._installer.download_candidate(check_in))
         except FedpaceError as error:
             await self._abandon_validation(error)
             return
-        results = await self._call_function(
-            lambda: [_score_model(validate, tensors) for tensors in (served, candidate)]
-        )
+        results: list[tuple[float, int, ModelMetrics]] = []
+        try:
+            await self._call_function(
+                lambda: results.extend(_score_model(validate, item) for item in (served, candidate))
+            )
+        except JobFailedError as error:
+            version = check_in.candidate_version if results else check_in.inference_version
+            self._report_failure(error, version)
+            return
         (served_loss, sample_count, served_metrics), (candidate_loss, _, candidate_metrics) = (
             results
         )
@@ -231,47 +282,18 @@ class _Runner:
             await self._abandon_validation(error)
 
     async def _abandon_validation(self, error: FedpaceError) -> None:
-        if not (isinstance(error, RefusedError) or self._client.is_outage(error)):
-            raise error
-        _logger.warning("device %s cannot validate: %s", self._client.device_id, error)
+        self._tolerate_error(error, "cannot validate")
         await asyncio.sleep(_get_retry_after(error))
 
-    def _find_served_model(self, check_in: CheckIn) -> Model | None:
-        offer = select_offer(check_in, "inference")
-        return next((model for held, model in self._held_models if held == offer), None)
-
-    async def _get_served_model(self, check_in: CheckIn) -> Model:
-        model = self._find_served_model(check_in)
-        model = model or await self._client.download_inference_model(check_in)
-        self._held_models[:1] = [(select_offer(check_in, "inference"), model)]
-        return model
-
-    async def _install_served_model(
-        self,
-        check_in: CheckIn,
-        install: Callable[[Tensors, int], object],
-        threshold: float | None = None,
-    ) -> None:
-        is_installed = check_in.inference_digest == self._installed_digest
-        if is_installed and threshold == self._installed_threshold:
-            self._installed_version = check_in.inference_version
-            return
-        is_withdrawn = self._installed_version < (check_in.minimum_inference_version or 0)
-        due_seconds = self._install_seconds + (check_in.inference_interval_seconds or 0.0)
-        is_due = is_installed or is_withdrawn or time.monotonic() >= due_seconds
-        if is_due or self._find_served_model(check_in):
-            model = await self._get_served_model(check_in)
-            tensors = await self._copy_tensors(model)
-            try:
-                await self._call_function(partial(install, tensors, model.version))
-            except JobFailedError as error:  # The device still trains, and tries the next model.
-                self._report_failure(error)
-            self._installed_digest, self._install_seconds = model.digest, time.monotonic()
-            self._installed_version, self._installed_threshold = model.version, threshold
+    def _tolerate_error(self, error: FedpaceError, description: str) -> None:
+        """Log a refusal or an outage, and raise any other `error`."""
+        if not (isinstance(error, RefusedError) or self._client.is_outage(error)):
+            raise error
+        _logger.warning("device %s %s: %s", self._client.device_id, description, error)
 
     async def _run_job(self, check_in: CheckIn) -> bool:
         """Return whether an update was acknowledged."""
-        model = await self._client.download_model(check_in)
+        model = await self._run_transfer(self._client.download_model(check_in))
         tensors = await self._copy_tensors(model)
 
         def run_training() -> tuple[Job, TrainingResult | None]:
@@ -308,16 +330,20 @@ class _Runner:
             if result.work_fraction is None
             else result.work_fraction,
         )
+        await self._run_transfer(self._repeat_upload(upload_update))
+        self._summary.update_count += 1
+        return True
+
+    async def _repeat_upload(self, upload_update: Callable[..., Awaitable[object]]) -> None:
+        """The update is kept through an outage of any length."""
         should_resume = False
-        while True:  # The update is kept through an outage of any length.
+        while True:
             try:
                 await upload_update(resume=should_resume)
-                break
+                return
             except FedpaceError as error:
                 await asyncio.sleep(self._handle_outage(error))
             should_resume = True
-        self._summary.update_count += 1
-        return True
 
 
 def _score_model(validate: ValidateFunction, tensors: Tensors) -> tuple[float, int, ModelMetrics]:

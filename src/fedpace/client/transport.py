@@ -199,6 +199,7 @@ class Transport:
         *,
         transfer_path: str = "",
         is_check_in: bool = False,
+        should_retry: bool = True,
     ) -> _Result:
         """Call `attempt` with node URLs until it does not raise TransientError.
 
@@ -208,6 +209,7 @@ class Transport:
         """
         start_seconds, node_index = time.monotonic(), self._node_index
         schedule, highest_offset, unusable_urls = None, 0, set()
+        deadline_seconds = self._policy.deadline_seconds if should_retry else 0.0
         cap_backoff = self._check_in_backoff if is_check_in else self.transfer_backoff
         while True:
             url = self._urls[node_index]
@@ -246,9 +248,9 @@ class Transport:
                     node_index, error, elapsed_seconds, minimum_seconds
                 )
                 self._node_index = node_index
-                if elapsed_seconds + delay_seconds >= self._policy.deadline_seconds:
+                if elapsed_seconds + delay_seconds >= deadline_seconds:
                     unavailable = UnavailableError(
-                        f"no node answered within deadline_seconds={self._policy.deadline_seconds}"
+                        f"no node answered within deadline_seconds={deadline_seconds}"
                         f"; attempt {schedule.failure_count}, to {self._describe_route(url)}, "
                         f"failed with: {error}"
                     )

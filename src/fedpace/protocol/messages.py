@@ -18,6 +18,7 @@ Every response with a status of 400 or above is a Refusal.
 import enum
 import functools
 import re
+from collections.abc import Mapping, Set
 from typing import Literal
 
 import msgspec
@@ -32,6 +33,11 @@ FEATURES_HEADER = "fedpace-features"
 HIGHEST_VERSION_HEADER = "fedpace-highest-version"
 # Check-in header. Optional: a FailureCode, for what has failed since the last answered check-in.
 FAILURE_HEADER = "fedpace-failure"
+# Check-in header. Optional: further codes, separated by commas. Release 0.4.0 ignores it, and
+# refuses a list in FAILURE_HEADER.
+FURTHER_FAILURES_HEADER = "fedpace-further-failures"
+# Check-in header. Optional: the version that FailureCode.INFERENCE refers to.
+FAILED_VERSION_HEADER = "fedpace-failed-version"
 # Check-in and upload header. Optional: the last `position` that the device received, or
 # NO_POSITION. Only a request with this header gets one.
 POSITION_HEADER = "fedpace-position"
@@ -40,6 +46,8 @@ MAX_POSITION_LENGTH = 63
 
 # Check-in and upload header. Optional: `ModelSchema.digest` of the device's own tensor layout.
 SCHEMA_DIGEST_HEADER = "fedpace-schema-digest"
+# Of the response to GET /schema: both halves of the signature of `encode_signed_schema`.
+SCHEMA_SIGNATURE_HEADER = "fedpace-schema-signature"
 
 # Upload headers. Digests are SHA-256 in hexadecimal.
 DIGEST_HEADER = "fedpace-digest"
@@ -182,15 +190,33 @@ def parse_features(header: str | None) -> frozenset[Feature]:
     return frozenset(feature for feature in Feature if feature in names)
 
 
-def parse_failure_code(header: str) -> FailureCode:
+def format_failure_headers(codes: Set[FailureCode], failed_version: int | None) -> dict[str, str]:
+    """INFERENCE is first, since it can abort a release and every node reads FAILURE_HEADER."""
+    names = sorted(codes, key=lambda code: (code is not FailureCode.INFERENCE, code))
+    headers = {FAILURE_HEADER: names[0].value} if names else {}
+    if names[1:]:
+        headers[FURTHER_FAILURES_HEADER] = ",".join(names[1:])
+    if FailureCode.INFERENCE in codes and failed_version is not None:
+        headers[FAILED_VERSION_HEADER] = str(failed_version)
+    return headers
+
+
+def parse_failure_codes(headers: Mapping[str, str]) -> set[FailureCode]:
+    """`headers` must have FAILURE_HEADER."""
+    further_names = headers.get(FURTHER_FAILURES_HEADER, "").replace(",", " ").split()
+    codes = {_parse_failure_code(FURTHER_FAILURES_HEADER, name) for name in further_names}
+    return codes | {_parse_failure_code(FAILURE_HEADER, headers[FAILURE_HEADER])}
+
+
+def _parse_failure_code(header_name: str, text: str) -> FailureCode:
     """A well-formed code of a later release counts as OTHER."""
-    if not _FAILURE_CODE_PATTERN.fullmatch(header):
+    if not _FAILURE_CODE_PATTERN.fullmatch(text):
         raise RefusedError(
             Reason.INVALID_REQUEST,
-            f"{FAILURE_HEADER} must have 1 to 32 lower-case letters, digits and underscores, "
-            f"got {header[:64]!r}",
+            f"{header_name} must have 1 to 32 lower-case letters, digits and underscores, "
+            f"got {text[:64]!r}",
         )
-    return next((code for code in FailureCode if code == header), FailureCode.OTHER)
+    return next((code for code in FailureCode if code == text), FailureCode.OTHER)
 
 
 def validate_device_id(device_id: str) -> None:

@@ -3,10 +3,13 @@
 A signature is ECDSA on P-256 over the SHA-256 of `encode_signed_fields`, since small TLS libraries
 already have that algorithm. It needs the package `cryptography`, which only a client that verifies
 has to install.
+
+The schema has its own signature, for a client that requests it instead of declaring its layout.
 """
 
 import functools
 import hmac
+import json
 
 from cryptography.exceptions import InvalidSignature
 from cryptography.hazmat.primitives import hashes, serialization
@@ -14,6 +17,7 @@ from cryptography.hazmat.primitives.asymmetric import ec, utils
 
 from fedpace.errors import InputError
 from fedpace.model.encoding import Encoding
+from fedpace.model.schema import ModelSchema
 from fedpace.protocol.messages import CheckIn
 from fedpace.protocol.metrics import compute_bin
 
@@ -42,6 +46,12 @@ def encode_signed_fields(model_name: str, check_in: CheckIn) -> bytes:
     )
 
 
+def encode_signed_schema(model_name: str, schema: ModelSchema) -> bytes:
+    """Not `schema.digest`, which omits `dtype`, and in which one name can imitate two tensors."""
+    rows = [[item.name, item.role, item.shape, item.dtype] for item in schema.tensors]
+    return f"fedpace-schema\0{model_name}\0{json.dumps(rows, separators=(',', ':'))}".encode()
+
+
 class ModelSigner:
     """The key follows from the root secret, so every node has it and nothing is stored."""
 
@@ -54,6 +64,10 @@ class ModelSigner:
         """Return the uncompressed point, 65 bytes, in hexadecimal."""
         forms = serialization.Encoding.X962, serialization.PublicFormat.UncompressedPoint
         return self._key.public_key().public_bytes(*forms).hex()
+
+    def sign_schema(self, model_name: str, schema: ModelSchema) -> str:
+        """Return the value of SCHEMA_SIGNATURE_HEADER."""
+        return "".join(self._sign_fields(encode_signed_schema(model_name, schema)))
 
     def _sign_fields(self, fields: bytes) -> tuple[str, str]:
         r, s = utils.decode_dss_signature(self._key.sign(fields, _ALGORITHM))
@@ -75,12 +89,21 @@ class ModelVerifier:
     def is_signed(self, check_in: CheckIn) -> bool:
         try:
             fields = encode_signed_fields(self._model_name, check_in)
-            if fields != self._verified_fields:
-                parts = (
-                    int(text or "", 16) for text in (check_in.signature_r, check_in.signature_s)
-                )
-                self._key.verify(utils.encode_dss_signature(*parts), fields, _ALGORITHM)
-        except (InvalidSignature, ValueError, OverflowError):
+        except (ValueError, OverflowError):
+            return False
+        r, s = check_in.signature_r or "", check_in.signature_s or ""
+        if fields != self._verified_fields and not self._is_valid_signature(fields, r, s):
             return False
         self._verified_fields = fields
+        return True
+
+    def is_schema_signed(self, schema: ModelSchema, signature: str) -> bool:
+        fields = encode_signed_schema(self._model_name, schema)
+        return self._is_valid_signature(fields, signature[:64], signature[64:])
+
+    def _is_valid_signature(self, fields: bytes, r: str, s: str) -> bool:
+        try:
+            self._key.verify(utils.encode_dss_signature(int(r, 16), int(s, 16)), fields, _ALGORITHM)
+        except (InvalidSignature, ValueError, OverflowError):
+            return False
         return True

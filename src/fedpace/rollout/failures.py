@@ -15,6 +15,7 @@ from fedpace.rollout.promotion import MAX_FAILED_COUNT
 from fedpace.rollout.state import FailureCount
 
 ALL_DEVICES = ""  # In place of a label.
+ANY_VERSION = range(2**63)
 
 
 class FailureTally:
@@ -25,11 +26,19 @@ class FailureTally:
         self._release_version, self._failed_keys = 0, set[int]()
         self._record_count = 0
 
-    def add_failure(self, state: LedgerState, device_id: str, code: FailureCode) -> None:
+    def add_failure(
+        self,
+        state: LedgerState,
+        device_id: str,
+        code: FailureCode,
+        failed_versions: range = ANY_VERSION,
+    ) -> None:
+        """`failed_versions` are those that FailureCode.INFERENCE may refer to."""
         for label in (ALL_DEVICES, *state.find_labels(device_id)):
             self._counts[label, code.value] += 1
         key = compute_device_key(device_id)
-        if code is FailureCode.INFERENCE and (release := find_release(state, key)):
+        release = find_release(state, key) if code is FailureCode.INFERENCE else None
+        if release is not None and release.offer.version in failed_versions:
             if release.offer.version != self._release_version:
                 self._release_version, self._failed_keys = release.offer.version, set()
             if len(self._failed_keys) < MAX_FAILED_COUNT:

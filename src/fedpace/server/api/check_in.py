@@ -28,9 +28,7 @@ from fedpace.protocol.messages import (
     HIGHEST_VERSION_HEADER,
     POSITION_HEADER,
     CheckIn,
-    FailureCode,
     Feature,
-    parse_failure_code,
     parse_features,
 )
 from fedpace.protocol.reasons import RefusedError
@@ -38,6 +36,7 @@ from fedpace.protocol.signatures import encode_signed_fields
 from fedpace.rollout import membership
 from fedpace.rollout.state import Offer
 from fedpace.runtime.tasks import start_supervised_task
+from fedpace.server.api.failure_reports import FailureReports
 from fedpace.server.api.validation import ValidationService, parse_cohort
 from fedpace.server.services import Services
 from fedpace.server.workers.calls import ANSWER_CHECK_IN, CheckInRequest
@@ -55,6 +54,7 @@ _ReplyKey = tuple[frozenset[Feature], bool, bool, bool, bool]
 class CheckInService:
     def __init__(self, services: Services, validation: ValidationService) -> None:
         self._services, self._replica, self._validation = services, services.replica, validation
+        self._failure_reports = FailureReports(services)
         self._reply_sequence = -1
         self._replies: dict[_ReplyKey, tuple[CheckIn, bytes]] = {}
         self._waiting: list[tuple[CheckInRequest, Reply[bytes]]] = []
@@ -92,13 +92,11 @@ class CheckInService:
         device_id, headers = request.device_id, request.headers
         self._services.stale_data_guard.check_check_in(request.subject, device_id, headers)
         features = parse_features(headers.get(FEATURES_HEADER))
-        failure_code = _parse_failure_code(headers)
         needs_request_record = Feature.VALIDATION in features and (
             self._validation.should_ask_device(device_id, parse_cohort(headers), features)
         )
-        if failure_code:
-            failures = self._services.activity.failures
-            failures.add_failure(self._replica.state, device_id, failure_code)
+        if FAILURE_HEADER in headers:
+            self._failure_reports.add_failures(device_id, headers)
         if needs_request_record:
             self._start_task(self._request_validation(request, features, reply))
         else:
@@ -148,7 +146,8 @@ class CheckInService:
         if state.sequence != self._reply_sequence or len(self._replies) > _MAX_CACHED_REPLY_COUNT:
             self._reply_sequence, self._replies = state.sequence, {}
         is_rollback_new = self._is_rollback_new(headers)
-        canary = self._find_canary_offer(request.device_id)
+        if canary := self._find_canary_offer(request.device_id):
+            self._failure_reports.record_canary_offer(canary.version, request.device_id)
         key = features, wait_seconds > 0, is_rollback_new, bool(canary), POSITION_HEADER in headers
         if trial is not None or (cached := self._replies.get(key)) is None:
             answer = build_check_in(
@@ -182,7 +181,7 @@ class CheckInService:
             reply = msgspec.structs.replace(reply, signature_r=r, signature_s=s)
         if POSITION_HEADER not in headers:
             return reply
-        position = self._services.stale_data_guard.sign_position()
+        position = self._services.stale_data_guard.sign_position(reply.inference_version)
         return msgspec.structs.replace(reply, position=position)
 
     def _is_rollback_new(self, headers: Mapping[str, str]) -> bool:
@@ -211,7 +210,3 @@ class CheckInService:
             activity.presence_keys.add(key)
         activity.unlogged_check_in_count += 1
         return seconds
-
-
-def _parse_failure_code(headers: Mapping[str, str]) -> FailureCode | None:
-    return parse_failure_code(text) if (text := headers.get(FAILURE_HEADER)) is not None else None

@@ -4,12 +4,11 @@ A read barrier, started after the request arrived, precedes every answer that na
 version or says that something does not exist.
 """
 
+import functools
 from urllib.parse import parse_qs
 
 from fedpace.ledger.records import StoredWeights
-from fedpace.protocol.messages import (
-    validate_device_id,
-)
+from fedpace.protocol.messages import SCHEMA_SIGNATURE_HEADER, validate_device_id
 from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.protocol.tokens import Role, format_subject
 from fedpace.server.api.check_in import CheckInService
@@ -128,7 +127,15 @@ class DeviceApi:
 
     async def _get_schema(self, request: Request) -> Response:
         self._admit_request(request, None)
-        return build_json_response(self._replica.state.schema)
+        response = build_json_response(self._replica.state.schema)
+        # A header, since released clients refuse a schema with an unknown field.
+        response.headers.append((SCHEMA_SIGNATURE_HEADER, self._schema_signature))
+        return response
+
+    @functools.cached_property
+    def _schema_signature(self) -> str:
+        state = self._replica.state
+        return self._services.authenticator.model_signer.sign_schema(state.model_name, state.schema)
 
     def _admit_request(
         self, request: Request, device_id: str | None, *, read_only: bool = False
