@@ -95,7 +95,8 @@ class MemoryCoordinator:
         self.contents[extent] = data
         return extent
 
-    def store_weights(self, vector):
+    def store_weights(self, vector, rounding_tolerance=0.0):
+        """Only subclasses with compact forms use `rounding_tolerance`."""
         data = encode_vector(self.schema, vector)
         return records.StoredWeights(compute_digest(data), self.store_bytes(data))
 
@@ -158,12 +159,12 @@ class MemoryCoordinator:
             with suppress(StepFailedError):
                 plan = plan_step(selection, parent)
                 publication = finish_step(plan, self.compute_totals(plan))
-        checkpoint = publication.checkpoint
+        checkpoint, tolerance = publication.checkpoint, publication.rounding_tolerance
         return publication.build_record(
             node=node,
             incarnation=self.state.metadata.incarnations[node],
-            training=self.store_weights(checkpoint.training),
-            inference=self.store_weights(checkpoint.inference),
+            training=self.store_weights(checkpoint.training, tolerance),
+            inference=self.store_weights(checkpoint.inference, tolerance),
             policy_state=checkpoint.policy and self.store_bytes(encode_policy(checkpoint.policy)),
         )
 
