@@ -11,7 +11,7 @@ import msgspec
 
 from fedpace.deployment.private_files import write_private_file
 from fedpace.errors import InputError
-from fedpace.ledger.records import CredentialsRecord
+from fedpace.ledger.records import CredentialsRecord, convert_to_oldest_format
 from fedpace.ledger.state import Metadata
 from fedpace.protocol.messages import validate_device_id
 from fedpace.protocol.reasons import RefusedError
@@ -53,6 +53,10 @@ class TokenIssuer:
         self.root_secret = read_root_secret(admin_directory)
         self.state = self._read_state()
         self._lock = filelock.FileLock(admin_directory / _LOCK_FILE_NAME, mode=0o600)
+        with suppress(OSError):  # Release 0.4.0 wrote a field that the earlier ones refuse.
+            if b'"attribution":null' in (admin_directory / TOKEN_STATE_NAME).read_bytes():
+                with self._lock:
+                    self._write_state(self._read_state())
 
     def get_generation(self, role: Role, name: str) -> int:
         return self.state.minimum_generations.get(format_subject(role, name), 0)
@@ -91,8 +95,7 @@ class TokenIssuer:
             for role in TOKEN_FILE_NAMES:
                 self.save_token_file(role, self.get_generation(role, DEFAULT_NAME))
             # Last, so that after a crash the next synchronization writes the token files again.
-            content = msgspec.json.encode(self.state).decode()
-            write_private_file(self._directory / TOKEN_STATE_NAME, content)
+            self._write_state(self.state)
 
     def save_token_file(self, role: Role, generation: int) -> None:
         """Reissue the file's personal token, or write the default one if that was revoked.
@@ -110,6 +113,11 @@ class TokenIssuer:
                         name, generation = claims.name, claims.generation
             write_private_file(path, f"{self.issue_token(role, name, generation)}\n")
 
+    def _write_state(self, state: CredentialsRecord) -> None:
+        """The import of any earlier release must be able to read the revocations."""
+        content = msgspec.json.encode(convert_to_oldest_format(state)[1]).decode()
+        write_private_file(self._directory / TOKEN_STATE_NAME, content)
+
     def _read_state(self) -> CredentialsRecord:
         path = self._directory / TOKEN_STATE_NAME
         try:
@@ -117,7 +125,10 @@ class TokenIssuer:
         except FileNotFoundError:
             return CredentialsRecord()
         except (msgspec.DecodeError, UnicodeError) as error:
-            raise InputError(f"{path} is invalid and can be deleted: {error}") from error
+            raise InputError(
+                f"{path} is invalid: {error}. It lists the revocations, so restore it from a copy, "
+                "or delete it only if the nodes run and `fedpace fleet-key --refresh` follows"
+            ) from error
 
 
 def merge_token_states(states: Sequence[CredentialsRecord | Metadata]) -> CredentialsRecord:

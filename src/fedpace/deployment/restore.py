@@ -47,6 +47,7 @@ from fedpace.server.replica.clock import LedgerClock
 from fedpace.server.stale_data.admin_state import (
     HIGHEST_VERSION_NAME,
     SERVING_CHANGE_NAME,
+    TOKEN_STATE_NAME,
     has_later_serving_change,
     raise_highest_version,
     read_highest_version,
@@ -77,6 +78,7 @@ def import_installation(
     check_policy_is_allowed(state.settings.policy, allowed_policies)  # The new nodes will run it.
     if credentials_from is not None:  # First, since its error suggests the higher version.
         _check_recorded_version(state, next_version, load_connection(credentials_from))
+        _check_token_state(load_connection(credentials_from))
     _check_next_version(state, next_version, keep_version)
     if keep_version and credentials_from is not None:
         _check_serving_change(state, load_connection(credentials_from).admin_directory)
@@ -319,6 +321,15 @@ def _check_recorded_version(state: LedgerState, next_version: int | None, old: C
         raise InputError(
             f"{old.admin_directory / HIGHEST_VERSION_NAME} records that version={version} was "
             f"published, so --next-version must be above it" + _suggest_next_version(state, version)
+        )
+
+
+def _check_token_state(old: Connection) -> None:
+    """Raise if the old tokens would stay valid without the revocations that followed the export."""
+    if old.find_issuer() and not (path := old.admin_directory / TOKEN_STATE_NAME).exists():
+        raise InputError(
+            f"{path} is missing, so tokens that were revoked after the export would be valid "
+            "again; restore it from a copy, or write {} to it and repeat those revocations"
         )
 
 
