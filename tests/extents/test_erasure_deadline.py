@@ -9,6 +9,7 @@ from fedpace.errors import FedpaceError
 from fedpace.extents.archive import Archive
 from fedpace.ledger import records
 from fedpace.ledger.settings import RetentionSettings
+from fedpace.maintenance import garbage, overdue_files, references
 from fedpace.maintenance.erasure import Eraser
 from fedpace.maintenance.erasure_delay import read_last_upload_time
 from tests.extents.test_erasure import DAY_SECONDS, erase_through, publish_at_age, set_file_age
@@ -225,3 +226,31 @@ async def test_lost_earlier_archive_does_not_stop_garbage_collection(start_maint
     with pytest.raises(FedpaceError):
         await cluster.collect_garbage()
     assert [cluster.stores.list_copies(item) for item in (payload, pending)] == [[], ["node1"]]
+
+
+async def test_file_is_erased_although_many_later_ones_are_retained(start_maintained, monkeypatch):
+    monkeypatch.setattr(references, "MAX_BUCKET_COUNT", 1)
+    cluster = await start_maintained(1)
+    expired, _ = await publish_at_age(cluster, 40)
+    retained = [(await publish_at_age(cluster, 1))[0] for _ in range(8)]
+    await cluster.set_retention(RetentionSettings(erase_after_days=30))
+    await cluster.wait_for_copies([expired], [])
+    assert all(cluster.stores.list_copies(extent) for extent in retained)
+
+
+async def test_expired_file_that_no_job_deletes_is_reported(start_maintained, monkeypatch):
+    monkeypatch.setattr(overdue_files, "CONFIRMATION_SECONDS", 0.0)
+    monkeypatch.setattr(overdue_files, "_POLL_SECONDS", 0.1)
+    cluster = await start_maintained(1)
+    errors, pending = cluster.stores["node1"].status.errors, await cluster.upload_update()
+    expired, _ = await publish_at_age(cluster, 40, kept_count=1)
+    await publish_at_age(cluster, 1, kept_count=1)
+    for extent in (pending, expired):
+        set_file_age(cluster, extent, 40)
+    with monkeypatch.context() as patch:
+        patch.setattr(garbage.GarbageCollector, "is_garbage", lambda *_: False)
+        await cluster.set_retention(RetentionSettings(erase_after_days=30))
+        await wait_until_async(lambda: "file_erasure_deadline" in errors)
+        assert "erasure is late" in errors["file_erasure_deadline"]
+    await wait_until_async(lambda: not errors)
+    assert [cluster.stores.list_copies(item) for item in (expired, pending)] == [[], ["node1"]]

@@ -4,7 +4,7 @@ import pytest
 
 from fedpace.extents.names import FileName
 from fedpace.maintenance import references
-from fedpace.maintenance.references import MAX_BUCKET_COUNT, FileReferences
+from fedpace.maintenance.references import MAX_BUCKET_COUNT, ExactFileReferences, FileReferences
 
 
 def _build_name(number: int, writer: str = "node1") -> FileName:
@@ -40,3 +40,18 @@ def test_no_reference_is_omitted(monkeypatch: pytest.MonkeyPatch, seed: int) -> 
         assert all(
             files.has_reference(key) for key in expected if expected[key] > retention_start_sequence
         )
+
+
+def test_exact_index_reports_only_the_files_with_a_later_reference() -> None:
+    generator, files = random.Random(0), ExactFileReferences()
+    names = [_build_name(number, writer) for number in range(300) for writer in "ab"]
+    expected: dict[FileName, int] = {}
+    for sequence in range(1, 1000):
+        expected[name := generator.choice(names)] = sequence
+        files.add_reference(str(name), sequence)
+        files.add_reference(str(name), sequence - 1)  # Unsealed records come newest first.
+        if sequence % 100 == 0:
+            files.discard_through(sequence - 150)
+            expected = {key: last for key, last in expected.items() if last > sequence - 150}
+            assert set(filter(files.has_reference, names)) == expected.keys()
+            assert len(files) == len(expected)

@@ -27,7 +27,7 @@ from fedpace.history.seal_spans import read_spans
 from fedpace.ledger.records import Extent, Record, Seal, SealEntry
 from fedpace.ledger.seal_pages import list_kept_extents
 from fedpace.maintenance.archived_files import ArchivedFile, ArchivedFiles
-from fedpace.maintenance.references import FileReferences
+from fedpace.maintenance.references import ExactFileReferences, FileReferences
 
 # A pass lists the directory, so passes are further apart on a node with many files.
 _MINIMUM_INTERVAL_SECONDS = 0.5
@@ -89,13 +89,13 @@ class PinnedFile(NamedTuple):
 
 
 class GarbageCollector:
-    """It reads each seal and unsealed record once, and keeps their references in bounded memory."""
+    """It reads each seal and unsealed record once, and keeps their references in memory."""
 
     def __init__(self, store: ExtentStore, retention: Retention) -> None:
         self._store, self._retention = store, retention
         # Separate, so that many files of one kind do not delay the deletion of another.
-        self._record_references = FileReferences()
-        self._snapshot_references = FileReferences()
+        self._record_references: FileReferences | ExactFileReferences = FileReferences()
+        self._snapshot_references: FileReferences | ExactFileReferences = FileReferences()
         self._ledger_references = FileReferences()
         self._highest_numbers = _HighestNumbers()
         self._indexed_sequence = self._retention_start_sequence = 0
@@ -153,7 +153,11 @@ class GarbageCollector:
         except FedpaceError as error:  # They may be only in an earlier archive, which is lost.
             await self._bound_replay_files(retained)
             replay_error = error
-        if retained.retention_start_sequence < self._retention_start_sequence:
+        is_erasing = self._retention.ledger.state.settings.retention.erase_after_days > 0
+        index_type = ExactFileReferences if is_erasing else FileReferences
+        if has_other_type := not isinstance(self._record_references, index_type):
+            self._record_references, self._snapshot_references = index_type(), index_type()
+        if has_other_type or retained.retention_start_sequence < self._retention_start_sequence:
             self._indexed_sequence, self._indexed_seal_sequence = 0, -1
         self._retention_start_sequence = retained.retention_start_sequence
         await self._index_seals(retained)

@@ -17,6 +17,7 @@ from fedpace.maintenance.deletion_verifier import DeletionVerifier
 from fedpace.maintenance.erasure import Eraser
 from fedpace.maintenance.expired_files import ExpiredFileEraser
 from fedpace.maintenance.garbage import GarbageCollector, PolicyStateCollector
+from fedpace.maintenance.overdue_files import OverdueFileMonitor
 from fedpace.maintenance.pruning import Pruner
 from fedpace.maintenance.replica_checker import ReplicaChecker
 from fedpace.maintenance.surplus import SurplusCollector
@@ -67,6 +68,7 @@ async def run_maintenance(store: ExtentStore, ledger: LedgerView) -> None:
         "erasure": eraser.erase_expired_seals,
         "erasure_deadline": eraser.check_deadline,
         "file_erasure": ExpiredFileEraser(store, ledger, collector).erase_expired_files,
+        "file_erasure_deadline": OverdueFileMonitor(store, ledger, collector).check_files,
         "archive_erasure": eraser.erase_archives,
         "retention": update_retention,
         "pruning": prune_history,

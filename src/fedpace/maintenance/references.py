@@ -1,4 +1,9 @@
-"""The last sequence number that refers to each file, in bounded memory."""
+"""The last sequence number that refers to each file."""
+
+from array import array
+from bisect import bisect_left
+
+import numpy as np
 
 from fedpace.extents.names import FileName, parse_file_name
 
@@ -10,7 +15,7 @@ _Series = tuple[str, str, int, str]
 
 
 class FileReferences:
-    """It may report a file that has no reference, but never omits one that has.
+    """In bounded memory, it may report a file without a reference, but never omits one with one.
 
     Up to MAX_BUCKET_COUNT files it is exact. Beyond that, consecutive file numbers of one series
     share a bucket, and the files of a bucket count as referenced until its last reference expires.
@@ -79,3 +84,48 @@ class FileReferences:
     def _replace_sequences(self, sequences: dict[_Series, dict[int, int]]) -> None:
         self._sequences = {series: buckets for series, buckets in sequences.items() if buckets}
         self._bucket_count = sum(map(len, self._sequences.values()))
+
+
+class ExactFileReferences:
+    """As FileReferences, but it reports no file without a reference, at 16 bytes per file.
+
+    Erasure needs that, since a bucket can span any time. Its age then bounds the number of files.
+    """
+
+    def __init__(self) -> None:
+        # The file numbers in increasing order, and the last sequence of each.
+        self._columns: dict[_Series, tuple[array[int], array[int]]] = {}
+        self._discarded_sequence: int | None = None
+
+    def __len__(self) -> int:
+        return sum(len(numbers) for numbers, _ in self._columns.values())
+
+    def has_reference(self, name: FileName) -> bool:
+        if (columns := self._columns.get(name[:4])) is None:
+            return False
+        index = bisect_left(numbers := columns[0], name.number)
+        return index < len(numbers) and numbers[index] == name.number
+
+    def add_reference(self, file_name: str, sequence: int) -> None:
+        if (name := parse_file_name(file_name)) is None:
+            return
+        numbers, sequences = self._columns.setdefault(name[:4], (array("q"), array("q")))
+        index = bisect_left(numbers, name.number)
+        if index < len(numbers) and numbers[index] == name.number:
+            sequences[index] = max(sequences[index], sequence)
+        else:
+            numbers.insert(index, name.number)
+            sequences.insert(index, sequence)
+
+    def discard_through(self, sequence: int) -> None:
+        """Forget the references up to and including `sequence`. Later ones must be above it."""
+        if sequence == self._discarded_sequence:
+            return
+        self._discarded_sequence, columns = sequence, {}
+        for series, (numbers, sequences) in self._columns.items():
+            if (is_kept := np.asarray(sequences) > sequence).any():
+                columns[series] = (
+                    array("q", np.asarray(numbers)[is_kept].tobytes()),
+                    array("q", np.asarray(sequences)[is_kept].tobytes()),
+                )
+        self._columns = columns
