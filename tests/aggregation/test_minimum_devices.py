@@ -74,3 +74,24 @@ def test_update_without_enough_others_is_rejected_at_its_deadline_or_a_pause(sta
     run_fedpace("pause", directory, "--yes")
     assert run_json("receipt", directory, "c")["receipts"][0]["reason"] == "precondition_failed"
     assert run_json("verify", directory)["verified_version_count"] == 4
+
+
+def test_expiring_updates_keep_the_minimum_interval_and_their_deadlines():
+    settings = Settings(
+        policy=MEAN_POLICY,
+        minimum_device_count=20,
+        minimum_interval_seconds=5,
+        maximum_interval_seconds=60,
+    )
+    coordinator = MemoryCoordinator(settings)
+    state, arrival_times = coordinator.state, []
+    for index in range(12):
+        arrival_times.append(coordinator.get_time())
+        coordinator.upload_updates((f"meter-{index}", 0, 1.0))
+    while state.updates.pending_count:
+        coordinator.get_time = state.get_publication_time
+        coordinator.publish_version()
+    assert np.diff([entry.time_seconds for entry in state.versions.values()]).min() >= 5
+    for index, arrival_seconds in enumerate(arrival_times):
+        entry = state.versions[coordinator.get_update(f"meter-{index}", 0)["version"]]
+        assert 55 <= entry.time_seconds - arrival_seconds <= 60

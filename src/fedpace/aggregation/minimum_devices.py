@@ -23,6 +23,8 @@ def enforce_minimum_devices(selection: Selection, *, is_paused: bool) -> Selecti
     if len(np.unique(rows["device_index"][is_trained])) >= settings.minimum_device_count:
         return selection
     deadlines = rows["arrival_time_seconds"] + settings.maximum_interval_seconds
-    is_kept = ~is_trained | (deadlines <= selection.time_seconds) | is_paused
+    # The next version may not come earlier, so it would be too late for some more updates.
+    next_seconds = selection.time_seconds + settings.minimum_interval_seconds
+    is_kept = ~is_trained | (deadlines <= next_seconds) | is_paused
     outcomes = np.where(is_trained, Outcome.PRECONDITION_FAILED, selection.outcomes)
     return selection.filter_updates(is_kept, outcomes.astype(np.uint8))
