@@ -342,6 +342,9 @@ def _run_policy(plan: StepPlan, sums: Vector) -> tuple[Checkpoint, Pace, float]:
                 raise TypeError(f"the keys of the state must be strings, got {name!r}")
             _check_array(f"state[{name!r}]", array, array.shape)
         pace = normalize_pace(result.pace)
+    if plan.selection.format_version >= 5:
+        is_shared, training = inference is training, _keep_signs(plan.parent.training, training)
+        inference = training if is_shared else _keep_signs(plan.parent.inference, inference)
     saved = SavedPolicy(plan.selection.settings.policy, state)
     checkpoint, tolerance = Checkpoint(training, inference, saved), 0.0
     if plan.selection.settings.scheduling.compact_transfers:
@@ -349,6 +352,11 @@ def _run_policy(plan: StepPlan, sums: Vector) -> tuple[Checkpoint, Pace, float]:
             plan.selection, plan.parent, training, plan.batch, plan.weights, sums
         )
     return checkpoint, pace, tolerance
+
+
+def _keep_signs(previous: Vector, vector: Vector) -> Vector:
+    """Return `vector` with the previous bits of unchanged values. Adding 0 turns -0.0 into 0.0."""
+    return np.where(vector == previous, previous, vector)
 
 
 def skip_step(selection: Selection, parent: Checkpoint) -> Publication:
