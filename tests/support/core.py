@@ -58,6 +58,8 @@ MEAN_POLICY = PolicySpec("tests.support.core:MeanPolicy")
 class MemoryCoordinator:
     """`prepare_*` methods return a record without applying it, as a delayed writer would."""
 
+    allows_defects = False  # The ledger would otherwise hide an exception from the test.
+
     def __init__(
         self, settings=None, schema=SCHEMA, weights=None, format_version=records.FORMAT_VERSION
     ):
@@ -88,7 +90,9 @@ class MemoryCoordinator:
             records.encode_record(record, self.state.metadata.format_version)
         )
         self.log.append(record)
-        return apply_record(self.state, len(self.log), record)
+        is_valid = apply_record(self.state, len(self.log), record)
+        assert self.allows_defects or self.state.metadata.last_defect is None
+        return is_valid
 
     def store_bytes(self, data):
         extent = records.Extent(f"payload-test-1-0-{len(self.contents)}", 0, len(data), 0, ())

@@ -39,7 +39,7 @@ class ProbePlan:
     is_probe: NDArray[np.bool_]  # For each applied update.
     measured_indexes: NDArray[np.int64]  # The probes that have a row of the sums.
     class_rows: dict[int, Float64Array]  # Of the slow classes: the weights of a mean direction.
-    trial_weights: dict[bytes, Vector]  # The served weights, then the candidate.
+    trial_weights: dict[bytes, Vector]  # By digest, which the trial's two models can share.
     is_trial_lost: bool = False
 
     def expand_weights(self, weights: Float64Array) -> Float64Array:
@@ -82,6 +82,11 @@ def _decode_weights(selection: Selection, stored: StoredWeights, weights: Vector
     return round_vector(selection.schema, weights, compact.encoding) if compact else weights
 
 
+def _get_trial_models(plan: ProbePlan, selection: Selection) -> list[Vector]:
+    """Return the served weights and the candidate."""
+    return [plan.trial_weights[item.digest] for item in selection.list_trial_weights()]
+
+
 def _build_class_rows(
     classes: SlowClasses, rows: Rows, is_ordinary: NDArray[np.bool_]
 ) -> dict[int, Float64Array]:
@@ -110,7 +115,7 @@ def compute_slopes(
     """Return the fields of the record. `sums` start with those of `ProbePlan.build_rows`."""
     slopes = []
     if row_count := len(plan.measured_indexes) + len(plan.class_rows):
-        served, candidate = plan.trial_weights.values()
+        served, candidate = _get_trial_models(plan, selection)
         is_parameter = selection.schema.get_mask("parameter")
         direction = np.subtract(served, candidate, dtype=np.float64)[is_parameter]
         slopes = [compute_dot(row[is_parameter], direction) for row in sums[:row_count]]
@@ -162,7 +167,7 @@ def insert_probe(
     checkpoint = replace(checkpoint, trial_weights=plan.trial_weights)
     if trial is None or trial.next_arm is None or policy is None or plan.is_trial_lost:
         return checkpoint, None
-    served, candidate = plan.trial_weights.values()
+    served, candidate = _get_trial_models(plan, selection)
     position = np.float32(PROBE_POSITIONS[trial.next_arm])
     # A value that is equal in both keeps its bits.
     training = np.where(served == candidate, served, (1 - position) * served + position * candidate)

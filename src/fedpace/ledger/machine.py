@@ -11,6 +11,7 @@ from fedpace.errors import InvariantError
 from fedpace.ledger import absences, records
 from fedpace.ledger.arrivals import add_updates
 from fedpace.ledger.census_updates import apply_presence
+from fedpace.ledger.containment import contain_defect
 from fedpace.ledger.records import Record, Seal, VersionEntry
 from fedpace.ledger.rows import Rows
 from fedpace.ledger.rules import Rules
@@ -63,14 +64,13 @@ def apply_record(state: LedgerState, sequence: int, record: Record) -> bool:
     if step_key != (metadata.version, metadata.control_epoch):
         observe_served_weights(metadata)
     if is_valid and is_event and metadata.timeline is not None:
-        timeline.observe_record(metadata, metadata.timeline, record, previous_settings)
+        with contain_defect(metadata):
+            timeline.observe_record(metadata, metadata.timeline, record, previous_settings)
     return is_valid
 
 
 def _apply_other_record(state: LedgerState, record: Record) -> bool:
     match record:
-        case records.RefusalRecord():
-            get_rules(state.metadata).observe_refusals(state.metadata, record)
         case records.PublicationRecord():
             return _apply_publication(state, record)
         case (
@@ -82,16 +82,8 @@ def _apply_other_record(state: LedgerState, record: Record) -> bool:
             | records.DomainLossRecord()
         ):
             return _apply_control_record(state, record)
-        case records.PresenceRecord():
-            apply_presence(state.metadata, record)
         case records.LabelRecord():
             return apply_label_record(state, record)
-        case records.FailureRecord():
-            return apply_failure_record(state.metadata, record)
-        case records.StageRequestRecord():
-            return stage_trials.apply_request(state, record)
-        case records.ValidationReportRecord() if record.trial >= stage_trials.FIRST_TRIAL_NUMBER:
-            return stage_trials.apply_report(state.metadata, record)
         case records.SkipVersionsRecord():
             return _apply_skip(state, record)
         case records.SealRecord():
@@ -99,17 +91,39 @@ def _apply_other_record(state: LedgerState, record: Record) -> bool:
         case records.RestoreRecord():
             _apply_restore(state, record)
         case (
-            records.ValidationRequestRecord()
+            records.RefusalRecord()
+            | records.PresenceRecord()
+            | records.FailureRecord()
+            | records.StageRequestRecord()
+            | records.ValidationRequestRecord()
             | records.ValidationReportRecord()
             | records.JobRecord()
             | records.EvaluationStartRecord()
             | records.EvaluationRecord()
         ):
-            return get_rules(state.metadata).apply_gate_record(state, record)
+            with contain_defect(state.metadata):
+                return _apply_evidence_record(state, record)
         case records.JobBatchRecord():
             return sum(_apply_other_record(state, job) for job in record.jobs) > 0
         case _:
             return _apply_metadata_record(state.metadata, record)
+    return True
+
+
+def _apply_evidence_record(state: LedgerState, record: Record) -> bool:
+    match record:
+        case records.RefusalRecord():
+            get_rules(state.metadata).observe_refusals(state.metadata, record)
+        case records.PresenceRecord():
+            apply_presence(state.metadata, record)
+        case records.FailureRecord():
+            return apply_failure_record(state.metadata, record)
+        case records.StageRequestRecord():
+            return stage_trials.apply_request(state, record)
+        case records.ValidationReportRecord() if record.trial >= stage_trials.FIRST_TRIAL_NUMBER:
+            return stage_trials.apply_report(state.metadata, record)
+        case _:
+            return get_rules(state.metadata).apply_gate_record(state, record)
     return True
 
 
@@ -216,9 +230,11 @@ def _apply_publication(state: LedgerState, record: records.PublicationRecord) ->
     ):
         return False
     _publish_version(state, record.entry, numbers, resolutions)
-    get_rules(metadata).observe_updates(state, record, rows)
-    get_rules(metadata).observe_publication(state, record, rows)
-    stage_trials.observe_version(state)
+    with contain_defect(metadata):
+        get_rules(metadata).observe_updates(state, record, rows)
+    with contain_defect(metadata):
+        get_rules(metadata).observe_publication(state, record, rows)
+        stage_trials.observe_version(state)
     return True
 
 
@@ -279,9 +295,11 @@ def _apply_control_record(
                     timeline.start_timeline(metadata)
             _raise_minimum_base_version(metadata)
             _release_erased_upload(metadata)
-            exclusion.update_census(state)
-            get_rules(metadata).observe_settings(state, previous_settings)
-            channels.observe_settings(state)
+            with contain_defect(metadata):
+                exclusion.update_census(state)
+                get_rules(metadata).observe_settings(state, previous_settings)
+            with contain_defect(metadata):
+                channels.observe_settings(state)
         case records.PauseRecord():
             metadata.is_paused = record.is_paused
         case records.MemberRecord(member=member) if member is not None:
@@ -461,7 +479,9 @@ def _publish_version(
     _release_erased_upload(metadata)
     _raise_minimum_base_version(metadata)
     if metadata.timeline is not None:
-        get_rules(metadata).observe_version(metadata, metadata.timeline, updates.copy_rows(numbers))
+        rows = updates.copy_rows(numbers)
+        with contain_defect(metadata):
+            get_rules(metadata).observe_version(metadata, metadata.timeline, rows)
 
 
 def _raise_minimum_base_version(metadata: Metadata) -> None:

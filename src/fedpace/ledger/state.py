@@ -16,6 +16,7 @@ from numpy.typing import NDArray
 
 from fedpace.detection.state import Detection
 from fedpace.ledger.clock import ClockHistory
+from fedpace.ledger.defects import Defect
 from fedpace.ledger.devices import DEVICE_DTYPE, Device, DeviceTable, compute_device_key
 from fedpace.ledger.key_index import IntegerColumn
 from fedpace.ledger.records import (
@@ -122,6 +123,7 @@ class Metadata(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
     runs: RunHistory = msgspec.field(default_factory=RunHistory)  # From format 4 on.
     serving: ServingGate = msgspec.field(default_factory=ServingGate)  # From format 4 on.
     detection: Detection = msgspec.field(default_factory=Detection)  # From format 4 on.
+    last_defect: Defect | None = None  # From format 5 on; see `fedpace.ledger.containment`.
 
     @property
     def gate(self) -> ServingGate | Gate:

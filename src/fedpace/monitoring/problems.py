@@ -4,6 +4,7 @@ from collections.abc import Iterator
 
 from fedpace.ledger.clock import CLOCK_CONFIRMATION_SECONDS
 from fedpace.ledger.data_usage import get_month
+from fedpace.ledger.defects import describe_recent_defect
 from fedpace.ledger.records import FORMAT_VERSION
 from fedpace.ledger.state import LedgerState
 from fedpace.monitoring.detection import find_detection_problems
@@ -39,6 +40,8 @@ def find_ledger_problems(state: LedgerState, now_seconds: float) -> Iterator[Pro
             "publication_stalled",
             f"version {state.version + 1} has been due for {overdue_seconds:.0f} s",
         )
+    if description := describe_recent_defect(state.metadata.last_defect, now_seconds):
+        yield Problem("publication_failing", description)
     if state.is_paused:
         yield Problem("paused", "uploads are refused until `fedpace resume`")
     wall_seconds = state.metadata.clock.convert_to_wall_time(now_seconds)

@@ -8,7 +8,8 @@ from typing import NoReturn
 
 import structlog
 
-from fedpace.errors import FedpaceError
+from fedpace.errors import FedpaceError, InvariantError
+from fedpace.ledger.defects import describe_recent_defect
 from fedpace.ledger.records import ClaimRecord
 from fedpace.model.encoding import get_max_payload_length
 from fedpace.server.publication.publisher import Publisher
@@ -35,6 +36,15 @@ _REPORTED_FAILURE_COUNT = 3  # In a row. An election can fail a job once or twic
 _logger = structlog.get_logger()
 
 
+def _log_failure(event: str, error: Exception, **fields: str) -> str:
+    """Return the cause for the status. A defect would repeat on the next publisher too."""
+    if isinstance(error, FedpaceError):
+        _logger.warning(event, cause=str(error), **fields)
+        return str(error)
+    _logger.error(event, exc_info=error, **fields)
+    return repr(error)
+
+
 class Leadership:
     def __init__(self, replica: Replica, monitor: HeartbeatMonitor, publisher: Publisher) -> None:
         self._replica, self._monitor, self._publisher = replica, monitor, publisher
@@ -52,9 +62,13 @@ class Leadership:
         return self._replica.is_voter() and not has_failed and not self.slowness.is_slow
 
     def get_failure(self) -> str | None:
-        """Return why this node last failed to publish the version that is still outstanding."""
+        """Return why this node last failed to publish the version that is still outstanding.
+
+        Without such a failure, return any defect that a recent step has worked around.
+        """
         if self._failure is None or self._failure[0] != self._replica.state.version:
-            return None
+            now_seconds = self._replica.clock.get_time()
+            return describe_recent_defect(self._publisher.last_defect, now_seconds)
         return self._failure[1]
 
     async def run(self, wait_for_seal: Callable[[], Awaitable[None]]) -> NoReturn:
@@ -76,10 +90,11 @@ class Leadership:
                     if self._get_seconds_until_due() <= 0:
                         await self._publisher.publish_version()
                     self._failure_time = -_FAILURE_MEMORY_SECONDS
-            except FedpaceError as error:
-                _logger.warning("cannot publish", cause=str(error))
+            except InvariantError:
+                raise
+            except Exception as error:
                 self._failure_time = time.monotonic()
-                self._failure = replica.state.version, str(error)
+                self._failure = replica.state.version, _log_failure("cannot publish", error)
                 await asyncio.sleep(RETRY_SECONDS)
 
     async def repeat_job(
@@ -94,10 +109,12 @@ class Leadership:
                     await job()
                 failure_count = 0
                 self.job_errors.pop(job.__name__, None)
-            except FedpaceError as error:
-                _logger.warning("job failed", job=job.__name__, cause=str(error))
+            except InvariantError:
+                raise
+            except Exception as error:
+                cause = _log_failure("job failed", error, job=job.__name__)
                 if (failure_count := failure_count + 1) >= _REPORTED_FAILURE_COUNT:
-                    self.job_errors[job.__name__] = str(error)
+                    self.job_errors[job.__name__] = cause
                 await asyncio.sleep(retry_seconds)
 
     async def take_over_from(self, slow_name: str) -> None:

@@ -14,15 +14,19 @@ import numpy as np
 import structlog
 
 from fedpace.aggregation.checkpoint import Checkpoint, SavedPolicy, decode_policy, encode_policy
+from fedpace.aggregation.containment import run_contained_step
 from fedpace.aggregation.minimum_devices import enforce_minimum_devices
+from fedpace.aggregation.record_size import limit_record_size
 from fedpace.aggregation.selection import Selection, exclude_segments, select_updates
 from fedpace.aggregation.step import Publication, StepFailedError, finish_step, plan_step, skip_step
 from fedpace.errors import CorruptionError, UnavailableError
 from fedpace.extents.retried_appends import RetriedAppends
 from fedpace.extents.store import ExtentStore
 from fedpace.history.checkpoints import add_served_weights, read_checkpoint, write_weights
+from fedpace.ledger.defects import Defect
 from fedpace.ledger.records import Extent, VersionEntry
 from fedpace.ledger.updates import Outcome
+from fedpace.log.ledger_log import MAX_RECORD_BYTES
 from fedpace.runtime.failpoints import reach_failpoint
 from fedpace.server.publication.cancellation import run_while
 from fedpace.server.publication.missing_segments import MissingSegments
@@ -58,6 +62,7 @@ class Publisher:
         self._lost_sequences: set[int] = set()  # The segments that the last step took as lost.
         self._missing = missing
         self._sum_seconds = 0.0  # Of the last step.
+        self.last_defect: Defect | None = None  # That a step has worked around.
 
     async def publish_version(self) -> None:
         """Resolve the pending updates in a new version, unless the ledger moves on first."""
@@ -153,7 +158,11 @@ class Publisher:
     async def _run_step(self, selection: Selection) -> tuple[Checkpoint, Publication]:
         parent = await self._load_checkpoint(selection)
         parent = await add_served_weights(self._store.read, selection, parent)
-        return parent, await self._compute_publication(selection, parent)
+        step = await run_contained_step(self._compute_publication, selection, parent)
+        if step.defect is not None:
+            _logger.error("step raised", version=selection.parent.version, exc_info=step.defect)
+            self.last_defect = Defect(selection.time_seconds, f"a step raised {step.defect!r:.200}")
+        return step.parent, step.publication
 
     async def _load_checkpoint(self, selection: Selection) -> Checkpoint:
         entry = selection.parent
@@ -182,6 +191,7 @@ class Publisher:
             selection = exclude_segments(selection, unreadable_sequences, lost_sequences)
             if len(selection.numbers) == 0:
                 raise UnavailableError("no pending segment is readable")
+            selection = limit_record_size(selection, MAX_RECORD_BYTES)
             selection = enforce_minimum_devices(selection, is_paused=self._replica.state.is_paused)
             if len(selection.numbers) == 0:
                 raise UnavailableError("too few segments are readable for minimum_device_count")

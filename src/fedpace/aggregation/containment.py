@@ -1,0 +1,91 @@
+"""Keeps a defect in a step from stopping publication.
+
+A step is deterministic, so an exception in it would repeat on every node and after every restart.
+The publisher therefore retries with less: without the trial, with fewer updates, and without the
+policy's state. The record shows each of these choices, so replay repeats only the last attempt.
+"""
+
+from collections.abc import Awaitable, Callable
+from dataclasses import replace
+from typing import NamedTuple
+
+import numpy as np
+from numpy.typing import NDArray
+
+from fedpace.aggregation.checkpoint import Checkpoint
+from fedpace.aggregation.minimum_devices import enforce_minimum_devices
+from fedpace.aggregation.selection import Selection
+from fedpace.aggregation.step import Publication, skip_step
+from fedpace.errors import FedpaceError, UnavailableError
+from fedpace.ledger.updates import Outcome
+
+RunStep = Callable[[Selection, Checkpoint], Awaitable[Publication]]
+
+
+class ContainedStep(NamedTuple):
+    parent: Checkpoint  # From which `publication` was computed.
+    publication: Publication
+    defect: Exception | None = None  # Of the first attempt.
+
+
+def is_defect(error: Exception) -> bool:
+    """Return False for an expected failure, and for one that another attempt may not have."""
+    return not isinstance(error, FedpaceError | MemoryError | OSError)
+
+
+async def run_contained_step(
+    run_step: RunStep, selection: Selection, parent: Checkpoint
+) -> ContainedStep:
+    """Raise UnavailableError if every attempt fails, and no update is overdue yet."""
+    defects: list[Exception] = []
+
+    async def try_step(updates: Selection, start: Checkpoint) -> ContainedStep | None:
+        try:
+            return ContainedStep(start, await run_step(updates, start), next(iter(defects), None))
+        except Exception as error:
+            if not is_defect(error):
+                raise
+            defects.append(error)
+            return None
+
+    if step := await try_step(selection, parent):
+        return step
+    if selection.probe_trial is not None:
+        parent = replace(parent, trial_weights={})
+        if step := await try_step(selection, parent):
+            return step
+    failing = selection
+    while (first_half := _select_first_half(failing)) is not None:
+        if step := await try_step(failing := first_half, parent):
+            return step
+    # If the others succeed, the oldest updates are the cause.
+    others = _reject_updates(selection, np.isin(selection.numbers, failing.numbers))
+    if _has_enough_updates(others) and (step := await try_step(others, parent)):
+        return step
+    if parent.policy and (step := await try_step(selection, replace(parent, policy=None))):
+        return step
+    age_seconds = selection.time_seconds - selection.rows["arrival_time_seconds"]
+    is_overdue = age_seconds >= selection.settings.payload_deadline_seconds
+    if not is_overdue.any():
+        raise UnavailableError(f"every step fails with {defects[0]!r}") from defects[0]
+    overdue = selection.filter_updates(is_overdue, _reject_updates(selection, is_overdue).outcomes)
+    return ContainedStep(parent, skip_step(overdue, parent), defects[0])
+
+
+def _select_first_half(selection: Selection) -> Selection | None:
+    is_kept = np.arange(len(selection.numbers)) < len(selection.numbers) // 2
+    half = selection.filter_updates(is_kept, selection.outcomes)
+    return half if _has_enough_updates(half) else None
+
+
+def _has_enough_updates(selection: Selection) -> bool:
+    outcomes = enforce_minimum_devices(selection, is_paused=True).outcomes
+    return bool(np.any(outcomes == Outcome.APPLIED)) and np.array_equal(
+        outcomes, selection.outcomes
+    )
+
+
+def _reject_updates(selection: Selection, is_rejected: NDArray[np.bool_]) -> Selection:
+    outcomes = selection.outcomes.copy()
+    outcomes[is_rejected & (outcomes == Outcome.APPLIED)] = Outcome.STEP_FAILED
+    return replace(selection, outcomes=outcomes)
