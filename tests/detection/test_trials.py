@@ -10,6 +10,7 @@ from fedpace.detection import results
 from fedpace.errors import InputError
 from fedpace.ledger.settings import Settings
 from fedpace.monitoring.detection import find_detection_problems, summarize_detection
+from fedpace.rollout.membership import can_validate_for_gate
 from fedpace.rollout.promotion import build_due_record
 from tests.support.detection import DETECTOR_SETTINGS, DetectorDriver, score_version
 from tests.support.rollout import change_channels, change_settings, check_in, store_labels
@@ -80,6 +81,57 @@ def test_threshold_includes_devices_that_report_after_the_timeout():
     assert driver.decide_version().reason == "accepted"
     # The late quarter's scores are uniform up to 100, and 40% of them exceed 60.
     assert get_offer(driver) == (1, pytest.approx(60, rel=0.25))
+
+
+def create_regional_driver(*assignments):
+    """The north is a quarter of the fleet, and its scores are ten times the others'."""
+
+    def score(device_id, version):
+        return score_version(device_id, min(version, 2) + (device_id in north_ids))
+
+    driver = DetectorDriver(200, score, max_relative_error=0.5)
+    north_ids, validators = {item.device_id for item in driver.validators[::4]}, driver.validators
+    store_labels(driver.coordinator, dict.fromkeys(north_ids, ("region=north",)))
+    change_settings(driver.coordinator, *assignments)
+
+    def decide_version():
+        state = driver.coordinator.state
+        driver.validators = [x for x in validators if can_validate_for_gate(state, x.device_id)]
+        return driver.decide_version().reason
+
+    return driver, decide_version
+
+
+def test_version_accepted_during_a_release_gets_its_threshold_from_the_whole_fleet():
+    driver, decide_version = create_regional_driver('rollout.stages=["region=north"]')
+    decide_version()
+    change_channels(driver.coordinator, "promote")
+    assert decide_version() == "accepted"
+    change_channels(driver.coordinator, "promote", version=2, stage="")
+    assert get_offer(driver) == (2, None)
+    assert "canary (region=north)" in next(find_detection_problems(driver.metadata)).message
+    decide_version()
+    assert get_offer(driver) == (2, pytest.approx(600, rel=0.25))
+
+
+def test_threshold_is_replaced_once_excluded_devices_return():
+    driver, decide_version = create_regional_driver('jobs.excluded=["region=north"]')
+    decide_version()
+    assert get_offer(driver) == expect_offer(1)
+    change_settings(driver.coordinator, "jobs.excluded=[]", "rollout.promotion=manual")
+    decide_version()
+    assert get_offer(driver) == (1, pytest.approx(60, rel=0.25))
+
+
+def test_devices_count_equally_whatever_their_number_of_rows():
+    def score(device_id, version):
+        is_slow = int(device_id.removeprefix("meter-")) % 2
+        return score_version(device_id, version + is_slow, 50 if is_slow else 800)
+
+    driver = DetectorDriver(score=score, max_relative_error=0.5)
+    assert driver.decide_version().reason == "accepted"
+    # A fifth of the slow half's scores exceed 80. A tenth of all rows would exceed 9.5.
+    assert get_offer(driver) == (1, pytest.approx(80, rel=0.1))
 
 
 def test_version_accepted_before_the_setting_starts_no_release():

@@ -71,6 +71,37 @@ def test_limit_refuses_a_record_until_a_device_frees_its_labels(first, second, e
     assert len(coordinator.state.metadata.labels.label_sets) == len(first) + 1
 
 
+def build_inventory(generation, count=4000):
+    """With the default `count`, it is near the limits on labels and on combinations."""
+    return {
+        str(index): (f"a={generation}-{index % 900}", f"b={index // 900}") for index in range(count)
+    }
+
+
+def test_change_within_the_limits_completes_and_can_be_repeated_after_an_interruption():
+    coordinator = MemoryCoordinator()
+    store_labels(
+        coordinator, {f"{copy}{k}": v for copy in "xy" for k, v in build_inventory(1).items()}
+    )
+    changes = {f"{copy}{k}": v for copy in "xy" for k, v in build_inventory(2).items()}
+    for record in prepare_label_records(coordinator, changes)[:6]:
+        assert coordinator.apply_record(record)
+    (record,) = prepare_label_records(coordinator, {"new": ("a=0",)})
+    with pytest.raises(InputError, match="an import is incomplete"):
+        labels.validate_label_record(coordinator.state, record)
+    store_labels(coordinator, {"x0": ("a=", "b=")})
+    store_labels(coordinator, changes)
+    assert {name: coordinator.state.find_labels(name) for name in changes} == changes
+
+
+def test_change_of_several_records_cannot_end_beyond_the_limits():
+    coordinator = MemoryCoordinator()
+    store_labels(coordinator, build_inventory(1, 600))
+    changes = {f"x{name}": change for name, change in build_inventory(2, 600).items()}
+    results = list(map(coordinator.apply_record, prepare_label_records(coordinator, changes)))
+    assert results == [True, False]
+
+
 def test_largest_record_fits_the_log():
     changes = {
         str(index): tuple(

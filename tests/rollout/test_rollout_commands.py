@@ -44,6 +44,8 @@ def test_release_is_staged_and_aborted_on_three_nodes_with_one_killed(start_clus
     upload_and_resolve(connection, "south")
     run_fedpace("label", "clear", directory, "north")
     assert list_versions(connection) == [1, 0]
+    assert "canary (region=north) keeps version 1" in run_fedpace("pin", directory).stdout
+    assert "would be served" not in run_fedpace("rollout", "status", directory).stdout
 
     model_key = run_fedpace("model", "key", directory).stdout.strip()
     for name, version in [("north", 1), ("south", 0)]:  # Each channel has its own signature.

@@ -14,9 +14,10 @@ from fedpace.rollout.membership import find_release
 
 def prepare_label_records(coordinator, changes):
     catalog = coordinator.state.metadata.labels
+    built = build_label_records(changes, catalog, coordinator.state.format_version)
     return [
         msgspec.structs.replace(record, revision=revision)
-        for revision, record in enumerate(build_label_records(changes, catalog), catalog.revision)
+        for revision, record in enumerate(built, catalog.revision)
     ]
 
 

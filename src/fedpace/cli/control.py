@@ -12,6 +12,7 @@ from fedpace.errors import FedpaceError, UnavailableError
 
 if TYPE_CHECKING:
     from fedpace.ledger.settings import Settings
+    from fedpace.ledger.state import Metadata
 
 _UNPINNED_MESSAGE = "It was pinned, and another command has unpinned it since."
 
@@ -81,7 +82,7 @@ def roll_back_model(
     with warn_if_unreadable():
         metadata = call_admin_api(directory, lambda client: client.get_metadata())
         if metadata.pin is not None:
-            _show_pin(directory, metadata.inference_version)
+            _show_pin(directory, metadata)
         elif supports_channels(metadata):
             typer.echo(_UNPINNED_MESSAGE)
         else:
@@ -110,7 +111,7 @@ def pin_model(
     with warn_if_unreadable():
         metadata = call_admin_api(directory, lambda client: client.get_metadata())
         if metadata.pin is not None:
-            _show_pin(directory, metadata.inference_version)
+            _show_pin(directory, metadata)
         else:
             typer.echo(_UNPINNED_MESSAGE)
 
@@ -121,12 +122,24 @@ def unpin_model(directory: InstallationArgument) -> None:
 
     record_serving_change(directory)
     call_admin_api(directory, lambda client: client.unpin_model())
-    typer.echo("Nothing is pinned. Devices get the next version that the gate accepts.")
+    typer.echo(
+        "Nothing is pinned. The next version that the gate accepts is served, or else follows the "
+        "plan that `fedpace rollout status` shows."
+    )
 
 
-def _show_pin(directory: Path, version: int) -> None:
-    command = shlex.join(["fedpace", "unpin", str(directory)])
-    typer.echo(f"Devices are served version {version} until `{command}`. Training continues.")
+def _show_pin(directory: Path, metadata: "Metadata") -> None:
+    command, release = shlex.join(["fedpace", "unpin", str(directory)]), metadata.channels.release
+    typer.echo(
+        f"Devices{' outside the canary' if release else ''} are served version "
+        f"{metadata.inference_version} until `{command}`. Training continues."
+    )
+    if release is not None:
+        command = shlex.join(["fedpace", "rollout", "abort", str(directory)])
+        typer.echo(
+            f"The canary ({' and '.join(release.stages)}) keeps version {release.offer.version}, "
+            f"and the pin also stops an automatic abort. `{command}` withdraws it."
+        )
 
 
 def show_settings(directory: InstallationArgument, as_json: JsonOption = False) -> None:

@@ -22,7 +22,7 @@ async def change_device_labels(client: AdminClient, changes: Mapping[str, LabelS
     """
     metadata = await client.get_metadata()
     revision = metadata.labels.revision
-    for record in build_label_records(changes, metadata.labels):
+    for record in build_label_records(changes, metadata.labels, metadata.format_version):
         encode_record(record, metadata.format_version)  # An older node cannot explain this.
         for _ in range(_MAX_ATTEMPT_COUNT):
             if await client.commit_record(msgspec.structs.replace(record, revision=revision)):

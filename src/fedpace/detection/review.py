@@ -14,7 +14,8 @@ from fedpace.detection.estimates import Report
 from fedpace.detection.scores import Quantile
 from fedpace.detection.state import Threshold
 from fedpace.ledger.records import DecisionReason
-from fedpace.ledger.state import LedgerState
+from fedpace.ledger.state import LedgerState, Metadata
+from fedpace.protocol.labels import parse_selector
 from fedpace.protocol.metrics import ALARM_METRICS, NO_METRICS, join_ranges
 from fedpace.serving.fleet import FleetView
 from fedpace.serving.history import REASONS_WITHOUT_RESULT
@@ -105,6 +106,18 @@ def _measure_reach(state: LedgerState, trial: Comparison, fleet: FleetView) -> _
     )
 
 
+def _list_omitted_selectors(metadata: Metadata) -> tuple[tuple[str, ...], tuple[str, ...]]:
+    """Return the stages that bias a trial's sample, and then those and the exclusions.
+
+    A stage without labels removes a random share of the devices.
+    """
+    if metadata.format_version < 5:
+        return (), ()
+    reached = release.stages if (release := metadata.channels.release) else []
+    stages = tuple(text for text in reached if parse_selector(text).labels)
+    return stages, (*stages, *metadata.settings.jobs.excluded)
+
+
 class _MetricsReviewer:
     def __init__(
         self, state: LedgerState, trial: Comparison, fleet: FleetView, review: Review
@@ -113,6 +126,7 @@ class _MetricsReviewer:
         self._settings, now_seconds = state.settings.detection, state.time_seconds
         sample = select_sample(state.metadata.serving, trial, fleet, now_seconds, Coverage.ALL)
         self._response_count = len(sample.responses)
+        self._canary_stages, self._omitted = _list_omitted_selectors(state.metadata)
         mean_weight = math.fsum(item.weight for item in sample.responses) / (
             self._response_count or 1
         )
@@ -157,6 +171,10 @@ class _MetricsReviewer:
                 self._await_reports(served.request_limit)
         if review.reason is None:
             return
+        if candidate.threshold is not None and self._canary_stages:
+            # Unlike the stable version, the candidate would also reach the canary's devices.
+            stages = " and ".join(self._canary_stages)
+            candidate = _Calibration(shortfall=f"the canary ({stages}) took no part in its trial")
         self._store_result(_SERVED, served)
         self._store_result(_CANDIDATE, candidate)
         live_weights = [*metadata.list_live_inference().values(), trial.candidate.weights]
@@ -168,7 +186,11 @@ class _MetricsReviewer:
         return bool(settings.false_alarm_rate) and (
             threshold is None
             or threshold.false_alarm_rate != settings.false_alarm_rate
-            or metadata.time_seconds - threshold.time_seconds >= settings.refresh_seconds
+            or not set(threshold.omitted) <= set(self._omitted)
+            or (
+                metadata.time_seconds - threshold.time_seconds >= settings.refresh_seconds
+                and not self._canary_stages
+            )
         )
 
     def _await_reports(self, request_limit: int) -> None:
@@ -230,9 +252,9 @@ class _MetricsReviewer:
         )
         if is_precise and self._is_settled:
             counts = quantile.device_count, quantile.outlier_count
-            now_seconds = self._state.time_seconds
+            origin = self._state.time_seconds, self._omitted
             return _Calibration(
-                Threshold(quantile.score, quantile.alarm_bin, rate, error, *counts, now_seconds)
+                Threshold(quantile.score, quantile.alarm_bin, rate, error, *counts, *origin)
             )
         if is_precise:
             return _Calibration(request_limit=0)

@@ -12,7 +12,8 @@ _Share = Annotated[float, msgspec.Meta(ge=0, le=1)]
 
 
 class DetectionSettings(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
-    # The share of normal rows that a version's threshold marks as anomalous. 0: no thresholds.
+    # The share of a device's normal rows that a version's threshold marks as anomalous, averaged
+    # over the devices. 0: no thresholds.
     false_alarm_rate: Annotated[float, msgspec.Meta(ge=0, le=0.5)] = 0.0
     # The largest standard error of that share, relative to it. A trial aims for 0.8 times this.
     max_relative_error: Annotated[float, msgspec.Meta(gt=0, le=1)] = 0.125

@@ -17,6 +17,7 @@ class Threshold(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     device_count: int
     outlier_count: int  # Further devices, whose scores were ignored.
     time_seconds: float
+    omitted: tuple[str, ...] = ()  # From format 5 on: selectors of devices that took no part.
 
 
 class MetricSums(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):

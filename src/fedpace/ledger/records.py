@@ -497,6 +497,7 @@ class LabelRecord(TimedRecord, frozen=True, tag="label"):
     revision: int
     changes: list[tuple[str, ...]]
     rows: bytes
+    is_partial: bool = False  # From format 5 on: further records of the same change follow.
 
 
 class CredentialsRecord(TimedRecord, frozen=True, tag="credentials"):

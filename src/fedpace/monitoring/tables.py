@@ -75,7 +75,7 @@ def describe_node_state(node: "NodeStatus | None") -> str:
 
 
 def describe_pin(version: int, pin: "PinStatus") -> str:
-    accepted = f"; version {pin.accepted_version} would be served otherwise"
+    accepted = f"; the gate has accepted version {pin.accepted_version}"
     return (
         f"version {version} has been pinned since {format_time(pin.time_seconds)} UTC, and stays "
         f"served until `fedpace unpin`{accepted if pin.accepted_version is not None else ''}"
@@ -100,7 +100,7 @@ def build_decision_row(decision: "DecisionReport") -> Row:
         "its loss": decision.candidate_loss,
         "against": decision.served_version,
         "served loss": decision.served_loss,
-        "reports": decision.report_count or decision.slope_count,
+        "reports": decision.report_count or decision.slope_count or None,
         "evidence": decision.evidence,
         "slope score": None if decision.slope_score is None else round(decision.slope_score, 1),
     }

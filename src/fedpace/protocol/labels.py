@@ -84,11 +84,15 @@ def change_labels(labels: LabelSet, change: LabelSet) -> LabelSet:
     return tuple(sorted(label for label in by_name.values() if not label.endswith("=")))
 
 
-def validate_label_sets(label_sets: Collection[LabelSet]) -> None:
-    """Raise InputError if a fleet with these distinct, non-empty sets would exceed a limit."""
+def validate_label_sets(label_sets: Collection[LabelSet], *, is_partial: bool = False) -> None:
+    """Raise InputError if a fleet with these distinct, non-empty sets would exceed a limit.
+
+    Partway through a change, the fleet has its previous and its new sets, so the limits double.
+    """
+    ratio = 2 if is_partial else 1
     labels = {label for label_set in label_sets for label in label_set}
     names = list(map(get_label_name, labels))
-    if len(distinct_names := sorted(set(names))) > MAX_NAME_COUNT:
+    if len(distinct_names := sorted(set(names))) > ratio * MAX_NAME_COUNT:
         raise InputError(
             f"a fleet can have {MAX_NAME_COUNT} label names, but would have "
             f"{len(distinct_names)}: {', '.join(distinct_names)[:300]}"
@@ -97,7 +101,7 @@ def validate_label_sets(label_sets: Collection[LabelSet]) -> None:
         ("distinct labels", len(labels), MAX_LABEL_COUNT),
         ("combinations of labels", len(label_sets), MAX_LABEL_SET_COUNT),
     ]:
-        if count > limit:
+        if count > ratio * limit:
             name = max(distinct_names, key=names.count)
             raise InputError(
                 f"a fleet can have {limit:,} {noun}, but would have {count:,}; "

@@ -1,7 +1,7 @@
 """Builds, checks and applies the records that change devices' labels."""
 
 from collections import Counter
-from collections.abc import Iterator, Mapping
+from collections.abc import Collection, Iterator, Mapping
 from typing import NamedTuple
 
 import numpy as np
@@ -10,7 +10,7 @@ from numpy.typing import NDArray
 from fedpace.errors import InputError
 from fedpace.ledger.devices import compute_device_keys
 from fedpace.ledger.key_index import IntegerColumn
-from fedpace.ledger.records import LabelRecord
+from fedpace.ledger.records import FORMAT_VERSION, LabelRecord
 from fedpace.ledger.rows import Rows
 from fedpace.ledger.state import LedgerState
 from fedpace.protocol.labels import (
@@ -50,7 +50,7 @@ class _Plan(NamedTuple):
 
 
 def build_label_records(
-    changes: Mapping[str, LabelSet], catalog: LabelCatalog
+    changes: Mapping[str, LabelSet], catalog: LabelCatalog, format_version: int = FORMAT_VERSION
 ) -> Iterator[LabelRecord]:
     """Yield records that apply each device_id's change. The caller sets their `revision`."""
     indexes = {change: index for index, change in enumerate(dict.fromkeys(changes.values()))}
@@ -70,7 +70,8 @@ def build_label_records(
         rows = np.empty(stop - start, CHANGE_DTYPE)
         rows["shard"], rows["key"] = shards[start:stop], keys[start:stop]
         used, rows["change_index"] = np.unique(change_indexes[start:stop], return_inverse=True)
-        yield LabelRecord(0, [distinct_changes[index] for index in used], rows.tobytes())
+        is_partial = stop < len(keys) and format_version >= 5
+        yield LabelRecord(0, [distinct_changes[i] for i in used], rows.tobytes(), is_partial)
         start = stop
 
 
@@ -159,11 +160,27 @@ def _plan_changes(state: LedgerState, record: LabelRecord) -> _Plan:
         counts[catalog.label_sets[set_index]] -= count
         counts[results[-1]] += count
     used_counts = {labels: count for labels, count in counts.items() if labels and count}
-    validate_label_sets(used_counts)
+    if any(results):  # A device's labels can be cleared even while a change is incomplete.
+        _validate_limits(catalog, used_counts, is_partial=record.is_partial)
     catalog = _update_catalog(catalog, used_counts)
     indexes = {labels: index for index, labels in enumerate(catalog.label_sets) if labels}
     set_indexes = np.array([indexes.get(labels, 0) for labels in results])[pair_indexes]
     return _Plan(catalog, shard_changes, set_indexes)
+
+
+def _validate_limits(
+    catalog: LabelCatalog, label_sets: Collection[LabelSet], *, is_partial: bool
+) -> None:
+    try:
+        validate_label_sets(label_sets, is_partial=is_partial)
+    except InputError as error:
+        try:
+            validate_label_sets(list(filter(None, catalog.label_sets)))
+        except InputError:
+            raise InputError(
+                f"{error}; an import is incomplete, so repeat it, or undo it with another import"
+            ) from None
+        raise
 
 
 def _update_catalog(catalog: LabelCatalog, counts: dict[LabelSet, int]) -> LabelCatalog:

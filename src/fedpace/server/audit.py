@@ -81,6 +81,8 @@ def _describe_change(metadata: Metadata, record: Record) -> tuple[str, str]:
             return "rollback", f"Version {version} was restored"
         case records.ChannelRecord():
             return record.action, channels.describe_record(metadata, record)
+        case records.AbsenceRecord():  # An administrator logs one only to remove a node.
+            return "member", describe_record(record, metadata.settings, metadata.format_version)[1]
     assert isinstance(record, records.TimedRecord)
     kind, description = describe_record(record, metadata.settings, metadata.format_version)
     if isinstance(record, records.CredentialsRecord):

@@ -45,7 +45,9 @@ def describe_record(
         case records.VoterRecord(voters=voters):
             return EventKind.MEMBER, f"The voters are {', '.join(item.name for item in voters)}"
         case records.AbsenceRecord(node, reason=reason):
-            return EventKind.START, f"{node} is {reason or 'back'}"
+            is_removal = reason == "leaving" and format_version >= 5
+            kind = EventKind.MEMBER if is_removal else EventKind.START
+            return kind, f"{node} is {reason or 'back'}"
         case records.DomainLossRecord(domain=domain, is_lost=is_lost):
             change = "was declared lost" if is_lost else "is back"
             return EventKind.MEMBER, f"Failure domain {domain} {change}"
