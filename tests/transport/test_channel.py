@@ -76,8 +76,9 @@ async def test_messages_keep_their_order_however_the_frames_are_split(piece_leng
     assert received_values == values
 
 
-async def test_idle_channel_sends_only_its_burst_without_the_interval():
-    channel = SocketChannel(frame_interval_seconds=1000)
+@pytest.mark.parametrize("interval_seconds", [1000, 1e9], ids=["short", "longer_than_the_uptime"])
+async def test_idle_channel_sends_only_its_burst_without_the_interval(interval_seconds):
+    channel = SocketChannel(frame_interval_seconds=interval_seconds)
     channel.connection_made(transport := RecordingTransport())
     for _ in range(6):
         channel.notify(ECHO, b"")

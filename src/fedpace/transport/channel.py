@@ -7,6 +7,7 @@ share a frame, so a busy node pays for one system call and one wake-up per batch
 import asyncio
 import inspect
 import itertools
+import math
 import pickle
 import socket
 import struct
@@ -84,7 +85,8 @@ class SocketChannel(Channel, asyncio.Protocol):
     def __init__(self, frame_interval_seconds: float = 0.0) -> None:
         """`frame_interval_seconds` is the least mean time between the frames that it sends."""
         super().__init__()
-        self._frame_interval_seconds, self._next_frame_time = frame_interval_seconds, 0.0
+        self._frame_interval_seconds = frame_interval_seconds
+        self._next_frame_time = -math.inf  # The loop's clock can start at any value.
         self._loop = asyncio.get_running_loop()
         self.closed: asyncio.Future[None] = self._loop.create_future()
         self._input, self._expected_length = bytearray(), 0  # An incomplete frame, and its length.
