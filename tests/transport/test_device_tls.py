@@ -152,3 +152,15 @@ def test_preference_keeps_the_enabled_suites_and_the_security_level(cipher_list)
 @given(strategies.binary(max_size=300))
 def test_arbitrary_bytes_are_left_to_openssl(data):
     assert not device_tls.has_avoidable_costly_share(data.replace(b"\x33", b""))
+
+
+def test_ticket_key_rotates_without_access_to_openssl(tmp_path, monkeypatch):
+    monkeypatch.setattr("fedpace.transport.openssl._library", None)
+    files = create_authority().issue_node_files(tmp_path, "node", [])
+    client_context = ssl.create_default_context(cafile=files.authority_path)
+    client_context.check_hostname, client_context.maximum_version = False, ssl.TLSVersion.TLSv1_2
+    contexts = device_tls.DeviceContexts(files, key := ticket_keys.TicketKey())
+    session = perform_handshake(contexts, client_context).session
+    assert perform_handshake(contexts, client_context, session).session_reused
+    key.randomize_bytes()
+    assert not perform_handshake(contexts, client_context, session).session_reused

@@ -1,6 +1,6 @@
 """Settings of an OpenSSL context for which `ssl` has no call. See journal/cycle-cpu.md.
 
-On an unknown interpreter, each function leaves the default, which is correct and slower.
+On an unknown interpreter, each function leaves the default, which is slower.
 """
 
 import _ssl
@@ -37,10 +37,11 @@ def _get_pointer(context: ssl.SSLContext) -> ctypes.c_void_p:
     return ctypes.c_void_p.from_address(id(context) + object.__basicsize__)
 
 
-def set_ticket_key(context: ssl.SSLContext, key: bytes) -> None:
-    """`context` keeps its own random key if `key` is all zeros."""
-    if _library is not None and any(key):
-        _library.SSL_CTX_ctrl(_get_pointer(context), _SET_TICKET_KEYS, len(key), key)
+def set_ticket_key(context: ssl.SSLContext, key: bytes) -> bool:
+    """Return False if `context` keeps its previous key, as it does if `key` is all zeros."""
+    if _library is None or not any(key):
+        return False
+    return bool(_library.SSL_CTX_ctrl(_get_pointer(context), _SET_TICKET_KEYS, len(key), key))
 
 
 def disable_chain_building(context: ssl.SSLContext) -> None:

@@ -56,7 +56,7 @@ class ReloadingContext:
     def __init__(self, files: TlsFiles, create_context: Callable[[], ssl.SSLContext]) -> None:
         self._files, self._create_context = files, create_context
         self.contents = files.read_contents()  # Those from which the context was built.
-        self._context = create_context()
+        self._context, self._is_expired = create_context(), False
         self.load_error: str | None = None  # Why the files on disk are not in use.
         self._check_time = time.monotonic() + RELOAD_INTERVAL_SECONDS
 
@@ -66,10 +66,15 @@ class ReloadingContext:
             self._reload_files()
         return self._context
 
+    def replace_context(self) -> None:
+        """Build a new one even from unchanged files, as soon as they are valid."""
+        self._is_expired = True
+        self._reload_files()
+
     def _reload_files(self) -> None:
         try:
-            if (contents := self._files.read_contents()) != self.contents:
+            if (contents := self._files.read_contents()) != self.contents or self._is_expired:
                 self._context, self.contents = self._create_context(), contents
-            self.load_error = None
+            self.load_error, self._is_expired = None, False
         except OSError as error:  # A copy may be in progress, so the next check tries again.
             self.load_error = str(error)

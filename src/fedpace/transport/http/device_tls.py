@@ -50,7 +50,8 @@ class DeviceContexts:
         if (key := bytes(self._ticket_key)) != self._applied_key:
             self._applied_key = key
             for context in (self._context, self._p256_context, self._ticketless_context):
-                set_ticket_key(context.get_current(), key)
+                if not set_ticket_key(context.get_current(), key):
+                    context.replace_context()  # A new one has its own random key.
         if has_avoidable_costly_share(hello := stream.peek_bytes()[:_MAX_HELLO_BYTES]):
             if (now := time.monotonic()) < self._next_costly_time:
                 return self._p256_context.get_current()
