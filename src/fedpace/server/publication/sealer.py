@@ -19,7 +19,7 @@ from fedpace.extents.store import ExtentStore
 from fedpace.history.seal_index import open_seal_index
 from fedpace.history.sealing import SealContents, build_manifest, capture_seal_contents, write_seal
 from fedpace.ledger.clock import get_erasure_interval
-from fedpace.ledger.records import Extent, SealRecord
+from fedpace.ledger.records import Extent, LabelRecord, SealRecord, decode_record
 from fedpace.ledger.state import LedgerState
 from fedpace.model.encoding import get_max_payload_length
 from fedpace.runtime.failpoints import reach_failpoint
@@ -99,6 +99,7 @@ class Sealer:
         # In ledger time: this process's last seal that kept no superseded device rows.
         self._full_seal_seconds = -math.inf
         self._has_unverified_extents = False  # In the last read-back before a trim.
+        self._idle_sequence = 0  # No unsealed record up to it refers to data that expires.
 
     async def seal_if_due(self) -> None:
         """If another node takes over, return once it has sealed or this node has finished.
@@ -226,6 +227,18 @@ class Sealer:
         interval_seconds = get_erasure_interval(self._replica.state.settings.retention)
         return 0 < interval_seconds <= self._replica.clock.get_time() - self._full_seal_seconds
 
+    def _has_expiring_records(self) -> bool:
+        """An idle ledger still logs clock readings, but another snapshot would erase nothing."""
+        for sequence, data in self._replica.get_unsealed_records():
+            if sequence > self._idle_sequence:
+                record = decode_record(data)
+                if isinstance(record, LabelRecord) or (
+                    record.get_extents() and not isinstance(record, SealRecord)
+                ):
+                    return True
+                self._idle_sequence = sequence
+        return False
+
     def _is_seal_due(self) -> bool:
         state = self._replica.state
         settings = state.settings
@@ -238,7 +251,7 @@ class Sealer:
             return True
         # Erasure also proceeds by whole seals.
         if self._is_erasure_seal_due() and (
-            self._replica.unsealed_bytes or state.get_last_seal().device_changes
+            version_count or state.get_last_seal().device_changes or self._has_expiring_records()
         ):
             return True
         # Only sealed payloads can be archived or pruned, and a full disk brings no more records.
