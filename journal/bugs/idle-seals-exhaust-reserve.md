@@ -8,6 +8,6 @@
 
 **Fix.** It is due only after a new version, a record that refers to stored data, a change of labels, or a seal that keeps superseded device rows. Reusing the blocks of the device table would have left 33 MB per seal, since the first block is part of the snapshot.
 
-**Cost.** While the ledger is idle, the publisher decodes each record a second time.
+**Cost.** While the ledger is idle, the publisher decodes the unsealed records once per erasure interval.
 
 **Test.** `test_erasure_seals_again_only_for_data_that_expires` in `tests/server/test_sealer.py`.

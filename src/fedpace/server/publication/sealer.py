@@ -99,7 +99,6 @@ class Sealer:
         # In ledger time: this process's last seal that kept no superseded device rows.
         self._full_seal_seconds = -math.inf
         self._has_unverified_extents = False  # In the last read-back before a trim.
-        self._idle_sequence = 0  # No unsealed record up to it refers to data that expires.
 
     async def seal_if_due(self) -> None:
         """If another node takes over, return once it has sealed or this node has finished.
@@ -229,15 +228,11 @@ class Sealer:
 
     def _has_expiring_records(self) -> bool:
         """An idle ledger still logs clock readings, but another snapshot would erase nothing."""
-        for sequence, data in self._replica.get_unsealed_records():
-            if sequence > self._idle_sequence:
-                record = decode_record(data)
-                if isinstance(record, LabelRecord) or (
-                    record.get_extents() and not isinstance(record, SealRecord)
-                ):
-                    return True
-                self._idle_sequence = sequence
-        return False
+        return any(
+            isinstance(record, LabelRecord) or record.get_extents()
+            for record in (decode_record(data) for _, data in self._replica.get_unsealed_records())
+            if not isinstance(record, SealRecord)
+        )
 
     def _is_seal_due(self) -> bool:
         state = self._replica.state
@@ -250,10 +245,14 @@ class Sealer:
         ):
             return True
         # Erasure also proceeds by whole seals.
-        if self._is_erasure_seal_due() and (
-            version_count or state.get_last_seal().device_changes or self._has_expiring_records()
-        ):
-            return True
+        if self._is_erasure_seal_due():
+            if (
+                version_count
+                or state.get_last_seal().device_changes
+                or self._has_expiring_records()
+            ):
+                return True
+            self._full_seal_seconds = self._replica.clock.get_time()  # The last one still serves.
         # Only sealed payloads can be archived or pruned, and a full disk brings no more records.
         resolved_count = state.count_sealable_updates()
         payload_bytes = resolved_count * get_max_payload_length(state.schema)
