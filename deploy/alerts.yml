@@ -3,7 +3,7 @@ groups:
   - name: fedpace
     rules:
       - alert: FedpaceNotProgressing
-        expr: fedpace_problem{code=~"no_quorum|publication_stalled|disk_full|data_lost|certificate_expired"} == 1
+        expr: fedpace_problem{code=~"no_quorum|etcd_waiting|publication_stalled|disk_full|data_lost|certificate_expired"} == 1
         for: 1m
         labels: {severity: page}
         annotations:
@@ -15,7 +15,7 @@ groups:
         annotations:
           summary: "{{ $labels.instance }} is down; without a spare node, a second voter's failure stops the service"
       - alert: FedpaceNeedsAttention
-        expr: fedpace_problem{code!~"no_quorum|publication_stalled|disk_full|data_lost|certificate_expired"} == 1
+        expr: fedpace_problem{code!~"no_quorum|etcd_waiting|publication_stalled|disk_full|data_lost|certificate_expired"} == 1
         for: 15m
         labels: {severity: ticket}
         annotations:
@@ -29,10 +29,10 @@ groups:
         annotations:
           summary: "Over 5% of acknowledged updates are rejected; `fedpace status` has the reasons"
       - alert: FedpaceNoNewVersion
-        expr: min(fedpace_version_age_seconds) > 7200
+        expr: min by (job, model) (fedpace_version_age_seconds) > 7200
         labels: {severity: ticket}
         annotations:
-          summary: "No version for two hours; check that the fleet reaches the nodes"
+          summary: "{{ $labels.model }} has had no version for two hours; check that the fleet reaches the nodes"
       - alert: FedpaceSlowCommits
         expr: histogram_quantile(0.99, rate(fedpace_segment_commit_seconds_bucket[5m])) > 1
         for: 10m

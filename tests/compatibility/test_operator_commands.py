@@ -6,7 +6,13 @@ from fedpace.deployment.launcher import LocalCluster
 from fedpace.server.publication.upgrader import MAX_FORMAT_VARIABLE
 from tests.support.ports import reserve_base_port
 from tests.support.raw_device import get_admin_json
-from tests.support.traffic import FAST_SETTINGS, call_admin, upload_and_resolve
+from tests.support.traffic import (
+    FAST_SETTINGS,
+    call_admin,
+    run_json,
+    upload_and_resolve,
+    upload_constant,
+)
 from tests.support.waiting import wait_until
 
 
@@ -48,3 +54,21 @@ def test_numbers_that_an_earlier_import_skipped_are_no_versions(
         wait_until(lambda: get_pruned_version() == sealed_version)
     finally:
         cluster.stop_nodes(timeout_seconds=0)
+
+
+@pytest.mark.parametrize("old_release", [4], indirect=True)
+def test_commands_of_release_0_4_0_change_an_installation_of_this_one(old_release, start_cluster):
+    cluster = start_cluster()
+    for device_id in "abc":
+        upload_constant(cluster.connection, device_id, training_loss=1.0)
+    for command in [
+        "pause DIR --yes",
+        "rollback DIR 0 --yes",
+        "unpin DIR",
+        "label set DIR a region=north",
+        "jobs exclude DIR region=north",
+        "revoke DIR b --yes",
+    ]:
+        old_release.run_fedpace(*command.replace("DIR", str(cluster.directory)).split())
+    actions = [entry["action"] for entry in run_json("audit", cluster.directory)][::-1]
+    assert actions[:6] == ["pause", "rollback", "unpin", "labels", "settings", "credentials"]

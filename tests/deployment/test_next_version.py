@@ -5,7 +5,8 @@ import re
 import msgspec
 import pytest
 
-from fedpace.server.stale_data.next_version import compute_unreachable_version
+from fedpace.ledger.records import SkipVersionsRecord
+from fedpace.server.stale_data.next_version import compute_skip_version, compute_unreachable_version
 from tests.support.core import MemoryCoordinator
 from tests.support.installations import run_fedpace
 from tests.support.traffic import FAST_SETTINGS, upload_and_resolve
@@ -24,6 +25,19 @@ def test_later_suggestion_exceeds_a_recovery_from_another_export(version, order)
     version_count = 60 / metadata.settings.minimum_interval_seconds
     last_version = compute_unreachable_version(first, NOW_SECONDS) + version_count
     assert compute_unreachable_version(second, NOW_SECONDS + 60) > last_version
+
+
+@pytest.mark.parametrize("version", [0, 10**9, 10**12])
+def test_suggestion_exceeds_every_skip_after_the_export(version):
+    metadata = MemoryCoordinator().state.metadata
+    metadata.version, metadata.time_seconds = version, NOW_SECONDS
+    export, now_seconds = msgspec.structs.replace(metadata), NOW_SECONDS
+    for _ in range(30):
+        now_seconds += 86400
+        lost_version = metadata.version + 86400 / metadata.settings.minimum_interval_seconds
+        metadata.version = compute_skip_version(metadata, now_seconds)
+        metadata.runs.last_skip = SkipVersionsRecord(now_seconds, 0, metadata.version, "")
+        assert lost_version < metadata.version < compute_unreachable_version(export, now_seconds)
 
 
 def test_suggestion_exceeds_the_version_of_an_earlier_import(start_cluster, tmp_path):

@@ -74,14 +74,6 @@ async def test_read_of_a_cleared_extent_causes_no_corruption_report_or_repair(
     assert (store.status.corrupt_count, store.status.repaired_count) == (1, 1)
 
 
-class FalseCorruptionReportError(Exception):
-    """Distinguishes the expected failure from a failed assertion in the setup."""
-
-
-@pytest.mark.timeout(20)
-@pytest.mark.xfail(
-    strict=True, raises=FalseCorruptionReportError, reason="cleared ranges are only in memory"
-)
 async def test_read_of_a_cleared_extent_after_a_restart_causes_no_corruption_report(
     erased_history, monkeypatch
 ):
@@ -98,7 +90,7 @@ async def test_read_of_a_cleared_extent_after_a_restart_causes_no_corruption_rep
     store, replica = cluster.stores["node1"], cluster.get_replica()
     await (collector := GarbageCollector(store, Retention(store, replica))).collect_garbage()
     checker = ReplicaChecker(store, replica, Retention(store, replica), collector)
+    assert collector.is_erased(erased_extent)
     assert store.read_local(erased_extent) is None
     await checker.repair_queued_extents()
-    if corrupt_count := store.status.corrupt_count:
-        raise FalseCorruptionReportError(f"corrupt_count={corrupt_count}, expected 0")
+    assert (store.status.corrupt_count, store.status.repaired_count) == (0, 0)

@@ -5,7 +5,7 @@ import time
 import msgspec
 import pytest
 
-from fedpace.errors import FedpaceError
+from fedpace.errors import FedpaceError, UnavailableError
 from fedpace.extents.archive import Archive
 from fedpace.ledger import records
 from fedpace.ledger.settings import RetentionSettings
@@ -254,3 +254,24 @@ async def test_expired_file_that_no_job_deletes_is_reported(start_maintained, mo
         assert "erasure is late" in errors["file_erasure_deadline"]
     await wait_until_async(lambda: not errors)
     assert [cluster.stores.list_copies(item) for item in (expired, pending)] == [[], ["node1"]]
+
+
+async def test_archive_that_refuses_writes_is_still_erased(start_maintained, tmp_path, monkeypatch):
+    (directory := tmp_path / "archive").mkdir()
+    cluster, url = await start_maintained(1, max_file_bytes=1 << 20), str(directory)
+    model = (await cluster.publish_version()).training.extent
+    payload, seal = await publish_at_age(cluster, 40)
+    await cluster.wait_for_archive((await publish_at_age(cluster, 1))[1], url)
+    errors = cluster.stores["node1"].status.errors
+
+    async def refuse_write(*_):
+        raise UnavailableError("the quota is exceeded")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(Archive, "write_range", refuse_write)
+        await erase_through(cluster, seal, 30, url)
+        await wait_until_async(lambda: "quota" in errors.get("erasure_deadline", ""))
+    assert await Archive(url).read_extent(payload) is None
+    assert await Archive(url).read_extent(model) is not None  # Its object has needed weights.
+    await Eraser(cluster.stores["node1"], cluster.get_replica()).erase_archives()
+    assert await Archive(url).read_extent(model) is None

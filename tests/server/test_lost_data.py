@@ -48,9 +48,18 @@ def test_import_names_a_lost_policy_state(start_cluster, tmp_path):
     upload_and_resolve(cluster.connection, "a", 1.0)
     cluster.kill_node("node1")
     damage_files(cluster, "state-*")
-    run_fedpace("export", "--offline", cluster.directory, tmp_path / "export")
+    arguments = "--offline", cluster.directory, tmp_path / "export"
+    assert "policy's state" in run_fedpace("export", *arguments, expected_status=1).stderr
     result = run_fedpace("import", tmp_path / "export", tmp_path / "new", "--next-version=9")
     assert "lacks the policy's state" in result.stdout
+
+
+def test_export_of_a_running_node_reports_a_lost_policy_state(start_cluster, tmp_path):
+    cluster = start_cluster(settings=[*FAST_SETTINGS, "policy.options.momentum=0.5"])
+    upload_and_resolve(cluster.connection, "a", 1.0)
+    damage_files(cluster, "state-*")
+    result = run_fedpace("export", cluster.directory, tmp_path / "export", expected_status=1)
+    assert "policy's state has no intact copy" in result.stderr
 
 
 def run_runbook_command(cluster, command_index, **replacements):

@@ -6,6 +6,7 @@ import pytest
 from prometheus_client.parser import text_string_to_metric_families
 
 from fedpace.ledger.records import CredentialsRecord
+from fedpace.monitoring.problems import BLOCKING_CODES
 from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.protocol.tokens import format_subject, verify_token
 from fedpace.server.authentication import read_root_secret
@@ -221,6 +222,15 @@ def test_alert_rules_use_only_exported_metrics(start_cluster):
     )
     assert used_names
     assert used_names <= names
+    assert ("fedpace_version_age_seconds", connection.model_name) in samples
+
+
+def test_alert_rules_page_for_every_blocking_problem_and_separate_the_models():
+    text = (REPOSITORY_DIRECTORY / "deploy/alerts.yml").read_text()
+    paged, not_ticketed = re.findall(r'code[=!]~"([^"]+)"', text)
+    assert paged == not_ticketed
+    assert set(paged.split("|")) >= BLOCKING_CODES
+    assert "min by (job, model) (fedpace_version_age_seconds)" in text
 
 
 def test_every_problem_code_has_a_runbook():

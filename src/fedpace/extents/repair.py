@@ -99,6 +99,7 @@ class Repairer:
         self._small_run_slots = asyncio.Semaphore(_CONCURRENT_SMALL_RUN_COUNT)
         self._large_run_slots = asyncio.Semaphore(_CONCURRENT_LARGE_RUN_COUNT)
         self._reported_extents: set[Extent] = set()  # Corrupt, and not repaired yet.
+        self._suspect_extents: set[Extent] = set()  # Of the last check with untrusted checksums.
         self._hold_end_times: dict[str, float] = {}  # By file name.
 
     async def verify_copy(self, extent: Extent) -> None:
@@ -124,18 +125,29 @@ class Repairer:
         for file_name in {extent.file_name for extent in extents if extent.length}:
             await self._disk.run_read(self._disk.files.sync_file, file_name)
 
-    async def find_damaged(self, extents: Sequence[Extent]) -> list[Extent]:
-        """Return the extents that cannot be read here with their checksum."""
+    async def find_damaged(
+        self, extents: Sequence[Extent], *, are_checksums_trusted: bool = True
+    ) -> list[Extent]:
+        """Return the extents that cannot be read here with their checksum.
+
+        A checksum from a request may be wrong. It shows corruption only once another copy has it.
+        """
         if not extents:
             return []
         damaged = await self._disk.run_read(self._disk.files.find_damaged_extents, extents)
         corrupt = {extent for extent, is_corrupt in damaged.items() if is_corrupt}
-        for extent in corrupt - self._reported_extents:
+        if are_checksums_trusted:
+            self._report_corruption(corrupt)
+        else:
+            self._suspect_extents = corrupt
+        return list(damaged)
+
+    def _report_corruption(self, extents: set[Extent]) -> None:
+        for extent in extents - self._reported_extents:
             if len(self._reported_extents) < MAX_QUEUE_LENGTH:
                 self._reported_extents.add(extent)
             self._status.corrupt_count += 1
             _logger.warning("local copy is corrupt", extent=describe_extent(extent))
-        return list(damaged)
 
     async def repair_extents(self, extents: Sequence[Extent]) -> dict[Extent, FedpaceError]:
         """Fetch a copy of each extent, at the repair rate. Return the failures."""
@@ -156,6 +168,8 @@ class Repairer:
             self._disk.check_space_for(run[0].file_name)
             results = await self._reader.read_run(run, includes_local=False)
             copies = {key: data for key, data in results.items() if isinstance(data, memoryview)}
+            self._report_corruption(self._suspect_extents.intersection(copies))
+            self._suspect_extents.difference_update(copies)
             if copies:
                 await self._disk.write_extents(copies)
         except FedpaceError as error:

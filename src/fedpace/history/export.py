@@ -196,25 +196,33 @@ class _Copier:
         self.byte_count = 0
         self.missing_extents: set[Extent] = set()
         self._ledger_losses: list[str] = []
+        self._state_losses: list[str] = []
 
     def describe_losses(self) -> list[str]:
+        losses = [*self._ledger_losses, *self._state_losses]
         if not self.missing_extents:
-            return self._ledger_losses
+            return losses
         count, counts = len(self.missing_extents), describe_extent_counts(self.missing_extents)
         loss = f"{count} extents have no intact copy ({counts}); {MISSING_FILE_NAME} lists them"
-        return [*self._ledger_losses, loss]
+        return [*losses, loss]
 
     async def copy_policy_state(self, extent: Extent) -> bool:
-        """Return False if it is lost or superseded."""
+        """Return False if it is superseded, or lost, which `describe_losses` then reports."""
         try:
             await self.copy_extents([extent])
         except UnavailableError:
             # While a holder is down, the other nodes cannot confirm that the extent is deleted.
-            read_history = self._source.read_current_history
-            if read_history is not None and (await read_history()).policy_state != extent:
+            if await self._is_superseded(extent):
                 return False
             await self.copy_extents([extent])
-        return extent not in self.missing_extents
+        is_copied = extent not in self.missing_extents
+        if not is_copied and not await self._is_superseded(extent):
+            self._state_losses = ["the policy's state has no intact copy, so it would start afresh"]
+        return is_copied
+
+    async def _is_superseded(self, policy_state: Extent) -> bool:
+        read_history = self._source.read_current_history
+        return read_history is not None and (await read_history()).policy_state != policy_state
 
     async def copy_history(self, on_progress: Callable[[int], None]) -> int:
         """Return the `pruned_sequence` from which the copy is complete, apart from true losses."""

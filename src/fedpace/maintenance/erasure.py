@@ -18,7 +18,7 @@ from contextlib import suppress
 from functools import partial
 from pathlib import Path
 
-from fedpace.errors import CorruptionError, FedpaceError
+from fedpace.errors import CorruptionError, FedpaceError, UnavailableError
 from fedpace.extents.archive import Archive, MissingArchiveError, list_marked_owners
 from fedpace.extents.names import has_kind, has_weights, parse_file_name
 from fedpace.extents.runs import ByteRange, Span
@@ -66,6 +66,8 @@ class Eraser:
         # The newest expired seal. A search continues from it while its erasure has to wait.
         self._expired: tuple[Seal, EraseRecord] | None = None
         self._unowned_names: dict[str, list[str]] = {}  # By URL, expired files of its last sweep.
+        # By URL, why its last pass could not erase some objects, as when the archive is full.
+        self._deferral_causes: dict[str, str] = {}
         self._archives: dict[str, Archive] = {}
         self._sweep_times: dict[str, float] = {}  # By URL, when the next sweep is due.
 
@@ -107,6 +109,8 @@ class Eraser:
         if (description := self._describe_delay()) is not None:
             raise FedpaceError(description)
         for url in self._archives:
+            if cause := self._deferral_causes.get(url):
+                raise FedpaceError(f"some expired objects stay until the next pass: {cause}")
             if names := self._unowned_names.get(url):
                 raise FedpaceError(
                     f"archive_url={url} has {len(names)} expired files of an unknown installation, "
@@ -219,6 +223,7 @@ class Eraser:
 
     async def _sweep_archive(self, archive: Archive, erased_sequence: int) -> None:
         start_time, ranges = time.monotonic(), list[ByteRange]()
+        self._deferral_causes.pop(archive.url, None)
         metadata = self._ledger.state.metadata
         files = await archive.list_files(
             lambda seconds: is_expired(metadata, metadata.clock.convert_to_ledger_time(seconds))
@@ -261,7 +266,11 @@ class Eraser:
             owners = await find_owners(archive, own_id, names, known_owners, sealed_lengths)
             for process_name in owners.keys() - known_owners.keys():
                 if owners[process_name] == own_id:  # Its snapshots are about to be deleted.
-                    await archive.write_owner_marker(own_id, process_name)
+                    try:
+                        await archive.write_owner_marker(own_id, process_name)
+                    except UnavailableError as error:
+                        self._deferral_causes[archive.url] = str(error)
+                        expired = [name for name in expired if name.process_name != process_name]
         is_shared = any(item != own_id for item in owners.values())
         unowned = [str(name) for name in expired if name.process_name not in owners]
         self._unowned_names[archive.url] = [] if is_shared else unowned
@@ -316,12 +325,19 @@ class Eraser:
         return deferred_objects
 
     async def _separate_extent(self, archive: Archive, extent: Extent) -> bool:
-        """Give a needed extent its own object, since it may outlive the rest of its present one."""
+        """Give a needed extent its own object, since it may outlive the rest of its present one.
+
+        A failure keeps only that object, because deleting the others may free a full archive.
+        """
         if not await archive.has_larger_object(extent):
             return False
-        if (data := await archive.read_extent(extent)) is None:
+        try:
+            if (data := await archive.read_extent(extent)) is None:
+                return False
+            await archive.write_range(extent.file_name, extent.offset, data)
+        except UnavailableError as error:
+            self._deferral_causes[archive.url] = str(error)
             return False
-        await archive.write_range(extent.file_name, extent.offset, data)
         return True
 
     async def _iterate_retained_ranges(self) -> AsyncIterator[ByteRange]:

@@ -117,9 +117,14 @@ class GarbageCollector:
         return file is not None and file.is_closed and not file.live_extents
 
     def is_erased(self, extent: Extent) -> bool:
-        """Return whether erasure has cleared the local copy, and the extent is still not needed."""
-        return self._store.locations.disk.files.is_cleared(extent) and any(
-            file.name == extent.file_name and extent not in file.live_extents
+        """Return whether erasure may have cleared the local copy, which is still not needed.
+
+        It does not ask what was cleared, since a restart forgets that and a check can overlap it.
+        """
+        return self._retention.ledger.state.metadata.erased_sequence > 0 and any(
+            file.name == extent.file_name
+            and extent not in file.live_extents
+            and any(file.is_closed or extent.offset < item.offset for item in file.live_extents)
             for file in self.pinned_files
         )
 

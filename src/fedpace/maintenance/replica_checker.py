@@ -78,7 +78,9 @@ class ReplicaChecker:
             self._extend_verified_prefix(start_time)
         if unconfirmed := [extent for extent in extents if not self._is_obsolete(extent)]:
             try:
-                damaged = await store.repairer.find_damaged(unconfirmed)
+                damaged = await store.repairer.find_damaged(
+                    unconfirmed, are_checksums_trusted=False
+                )
                 await store.repairer.sync_copies(list(set(unconfirmed).difference(damaged)))
             except FedpaceError:
                 store.repair_queue.needs_scan = True

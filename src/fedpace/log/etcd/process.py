@@ -36,7 +36,8 @@ QUOTA_BYTES = 8 << 30
 LOOPBACK = "127.0.0.1"
 
 # The lowest patch number of each supported release. Before 3.5.6, a member that is killed can skip
-# or repeat entries, which renumbers its records. 3.6 can take promoted members for learners.
+# or repeat entries, which renumbers its records. 3.5.1 to 3.5.19 do not persist a learner's
+# promotion in the v3 store (etcd issue 19557), so 3.6 could take such a member for a learner.
 _MINIMUM_PATCH_NUMBERS = {"3.4": 16, "3.5": 6}
 _VERSION_PATTERN = re.compile(r"etcd Version: ([0-9]+\.[0-9]+)\.([0-9]+)")
 _INSTALLATION_ADVICE = (

@@ -26,6 +26,7 @@ class _Layout(NamedTuple):
 class ReleasedFormat:
     field_names: Mapping[str, str]  # Separated by spaces, by class name.
     policy_names: tuple[str, ...]  # The built-in ones.
+    drops_added_fields: bool = False  # For a view of the state that is never stored.
 
     def convert_value(self, value: Any) -> Any:
         """Return `value` in a form that encodes to the MessagePack or JSON of this format."""
@@ -45,7 +46,7 @@ class ReleasedFormat:
             return value
         layout = _get_layout(type(value), self.field_names[type_name])
         for name, default in layout.added_defaults.items():
-            if (item := getattr(value, name)) != default:
+            if not self.drops_added_fields and (item := getattr(value, name)) != default:
                 raise NotRepresentableError(f"{name}={item!r:.100}")
         if isinstance(value, PolicySpec) and not (
             ":" in value.name or value.name in self.policy_names

@@ -1,8 +1,6 @@
 """The administrator's access to the ledger: its metadata, control records and raw history."""
 
 import asyncio
-import math
-import sys
 from collections.abc import Awaitable, Callable, Mapping
 from typing import Any, get_args
 from urllib.parse import parse_qsl
@@ -20,9 +18,11 @@ from fedpace.policy.interface import Pace
 from fedpace.policy.resumption import is_resumable_change
 from fedpace.protocol.admin_messages import HistoryPurpose
 from fedpace.protocol.reasons import RefusedError
+from fedpace.protocol.tokens import Role
 from fedpace.rollout.labels import validate_label_record
 from fedpace.server.api.command_outcomes import Command, build_record_command
 from fedpace.server.api.late_steps import is_routine_change, wait_for_late_step
+from fedpace.server.api.metadata_documents import build_metadata_document
 from fedpace.server.config import validate_member
 from fedpace.server.http.extent_messages import (
     ACCESS_PATTERN,
@@ -39,7 +39,13 @@ from fedpace.server.settings_check import (
     validate_retired_archives,
     validate_settings,
 )
-from fedpace.transport.http.messages import Request, Response, build_json_response, build_response
+from fedpace.transport.http.messages import (
+    Request,
+    Response,
+    build_json_response,
+    build_response,
+    parse_integer,
+)
 
 _CONTROL_RECORD_TYPE: Any = (
     records.SettingsRecord
@@ -52,6 +58,8 @@ _CONTROL_RECORD_TYPE: Any = (
 )
 # An export or a verification must leave threads and disk time for the devices.
 _MAX_CONCURRENT_READS = 3
+# Every common HTTP client sends one of these, but the `fedpace` command sends none.
+_COMMON_HEADERS = "user-agent", "accept", "accept-encoding"
 
 
 async def authorize_administrator(
@@ -107,16 +115,13 @@ class AdminApi:
         ]
 
     async def _get_metadata(self, request: Request) -> Response:
-        """Return the metadata without its long lists: only the current version, and no seals."""
-        await authorize_administrator(self._services, request, read_only=True)
-        state = self._replica.state
-        versions = {state.version: state.get_current_entry()}
-        metadata = msgspec.structs.replace(
-            state.metadata, versions=versions, segments={}, seals=[], evaluations=[], timeline=None
+        actor = await authorize_administrator(self._services, request, read_only=True)
+        document = build_metadata_document(
+            self._replica.state,
+            is_monitor=not actor.startswith(Role.ADMINISTRATOR),
+            max_format_version=_get_readable_format(request),
         )
-        metadata.census = msgspec.structs.replace(metadata.census, rows=bytearray())
-        document = msgspec.to_builtins(records.convert_to_oldest_format(metadata)[1])
-        return build_json_response(_replace_infinities(document))
+        return build_json_response(document)
 
     async def _commit_record(self, request: Request) -> Response:
         actor = await authorize_administrator(self._services, request)
@@ -189,15 +194,12 @@ class AdminApi:
         return build_contents_response(contents)
 
 
-def _replace_infinities(value: object) -> object:
-    """JSON would have null for an infinity, which an earlier release's settings can produce."""
-    if isinstance(value, dict):
-        return {key: _replace_infinities(item) for key, item in value.items()}
-    if isinstance(value, list | tuple):
-        return list(map(_replace_infinities, value))
-    if isinstance(value, float) and math.isinf(value):
-        return math.copysign(sys.float_info.max, value)
-    return value
+def _get_readable_format(request: Request) -> int:
+    """A `fedpace` command refuses later formats. Up to release 0.4.0, it does not name its own."""
+    if (text := dict(parse_qsl(request.query_string)).get("format")) is not None:
+        return parse_integer("format", text)
+    is_command = not any(request.headers.get(name) for name in _COMMON_HEADERS)
+    return 4 if is_command else records.FORMAT_VERSION
 
 
 def _validate_member_record(

@@ -7,7 +7,7 @@ in progress if they are false.
 """
 
 from fedpace.ledger.state import Metadata
-from fedpace.server.stale_data.next_version import MAX_VERSION, compute_unreachable_version
+from fedpace.server.stale_data.next_version import compute_skip_version
 from fedpace.server.stale_data.positions import PositionSigner
 
 # Evidence is reported for this long, and a wrong digest counts for this long after a start.
@@ -15,14 +15,6 @@ EVIDENCE_SECONDS = 86400.0
 _CLAIMING_DEVICE_COUNT = 3
 _MAX_CLAIM_COUNT = 1000
 _MINIMUM_DISTINCT_BYTE_COUNT = 20  # A SHA-256 has 30 on average; zeroed or erased memory has one.
-# Without `minimum_interval_seconds`, versions have no bound. This is 30 years at 1,000 per second.
-_UNPACED_VERSION_COUNT = 10**12
-
-
-def compute_skip_version(metadata: Metadata, now_seconds: float) -> int:
-    """Return a version above any that a lost history can have."""
-    version = compute_unreachable_version(metadata, now_seconds + metadata.clock.offset_seconds)
-    return version or min(metadata.version + _UNPACED_VERSION_COUNT, MAX_VERSION)
 
 
 class StaleDataEvidence:

@@ -27,11 +27,8 @@ from fedpace.server.directory import NodeDirectory, lock_directory
 from fedpace.server.replica.replica import Replica
 from fedpace.server.stale_data import admin_state, stored_state
 from fedpace.server.stale_data.archived_state import read_later_metadata
-from fedpace.server.stale_data.evidence import (
-    StaleDataEvidence,
-    compute_skip_version,
-)
-from fedpace.server.stale_data.next_version import compute_unreachable_version
+from fedpace.server.stale_data.evidence import StaleDataEvidence
+from fedpace.server.stale_data.next_version import compute_skip_version, compute_unreachable_version
 
 _POLL_SECONDS = 1.0
 _ARCHIVE_RETRY_SECONDS = 60.0

@@ -82,7 +82,6 @@ def _build_gauges(services: Services, node: NodeStatus) -> Iterator[Metric]:
         ("version", "The current version.", state.version),
         ("inference_version", "The version offered for inference.", state.inference_version),
         ("is_pinned", "1 while an operator holds the served version.", state.pin is not None),
-        ("version_age_seconds", "Time since the current version.", age_seconds),
         (
             "publication_overdue_seconds",
             "Time since the next version became due.",
@@ -108,6 +107,11 @@ def _build_gauges(services: Services, node: NodeStatus) -> Iterator[Metric]:
     for name, description, value in gauges:
         if value is not None:
             yield GaugeMetricFamily(_PREFIX + name, description, value=value)
+    # An alert takes the minimum over the nodes of each model.
+    name, description = _PREFIX + "version_age_seconds", "Time since the current version."
+    yield _fill_metric(
+        GaugeMetricFamily(name, description, labels=["model"]), {(state.model_name,): age_seconds}
+    )
 
 
 def _build_labelled_metrics(
