@@ -224,3 +224,15 @@ def test_hole_is_a_stored_range_only_if_it_is_an_intact_extent(tmp_path):
     assert files.find_damaged_extents([zeros, lost]) == {lost: False}
     span = Span(name, 0, 3 << 16, ())
     assert files.list_stored_ranges(span) == [(0, 1 << 16), (2 << 16, 3 << 16)]
+
+
+def test_padding_between_intact_holes_is_a_stored_range(tmp_path):
+    files, name = LocalFiles(tmp_path), "model-node1-1-0-00000001"
+    with open(tmp_path / name, "wb") as file:
+        file.seek(2 << 16)
+        file.write(b"x" * (1 << 16))
+    length = (1 << 16) - 100
+    checksum = compute_checksum(bytes(length))
+    zeros = [Extent(name, index << 16, length, checksum, ()) for index in range(2)]
+    assert files.find_damaged_extents(zeros) == {}
+    assert files.list_stored_ranges(Span(name, 0, 3 << 16, ())) == [(0, 3 << 16)]

@@ -140,7 +140,11 @@ class LocalFiles:
                         and is_same_file()
                     )
                 if (sparse_extents := incomplete.difference(damaged)) and is_same_file():
-                    ranges = [(item.offset, item.offset + item.length) for item in sparse_extents]
+                    # In whole blocks, like data: a count of copies includes the padding.
+                    ranges = [
+                        (item.offset, round_up_to_block(item.offset + item.length))
+                        for item in sparse_extents
+                    ]
                     ranges = _merge_ranges([*self._sparse_ranges.get(file_name, ()), *ranges])
                     self._sparse_ranges[file_name] = ranges[:_MAX_SPARSE_RANGE_COUNT]
         return damaged
