@@ -52,6 +52,8 @@ async def test_diverged_member_is_not_started(cluster: EtcdCluster, damage: str)
 
 async def test_damaged_key_is_found_before_joining_member_inherits_it(cluster: EtcdCluster):
     path, _, _ = await store_records(cluster, "node2")
+    # Its own check could find the damage first, and move the database aside.
+    os.kill(cluster.processes["node2"].pid, signal.SIGSTOP)
     record = list(cluster.acknowledged.values())[4]
 
     async def is_damage_found() -> bool:
