@@ -19,6 +19,7 @@ from tests.faults.injection import (
     imports,
     membership,
     sequences,
+    site_sequence,
     slow_nodes,
     unusable_voters,
     voter_faults,
@@ -463,6 +464,22 @@ DEFAULT_SCENARIOS = {
         # A status asks every node, and waits 3.5 s for one that is silent.
         status_timeout_seconds=5,
         guarantees=(*_LOSING_NODES.guarantees, DOMAIN_GUARANTEE),
+    ),
+    "sites.sequence": replace(
+        _run_once(_LOSING_NODES, site_sequence.run_site_sequence),
+        node_count=6,
+        failure_domains=tuple("abcabc"),
+        round_trip_seconds=0.08,
+        is_isolated=True,
+        status_timeout_seconds=5,
+        workloads=(Workload(sessions_per_second=75, library_fraction=0.1),) * 2,
+        guarantees=(
+            *COMMON_GUARANTEES,
+            PARTITION_GUARANTEE,
+            LIBRARY_GUARANTEE,
+            DOMAIN_GUARANTEE,
+            VOTER_GUARANTEE,
+        ),
     ),
     "slow_nodes": replace(
         _run_once(

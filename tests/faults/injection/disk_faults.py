@@ -91,20 +91,23 @@ def _get_disk(node: Node) -> Disk:
 
 def cut_power(cluster: Cluster, *, is_total: bool) -> None:
     nodes = cluster.shuffle_voters() + cluster.nodes[3:] if is_total else [cluster.choose_node()]
-    _cut_power(cluster, "power_loss_all" if is_total else "power_loss", nodes)
+    cut_power_of_nodes(cluster, "power_loss_all" if is_total else "power_loss", nodes)
 
 
-def _cut_power(cluster: Cluster, kind: str, nodes: list[Node]) -> None:
-    start_time = time.time() - _UNSYNCHRONIZED_SECONDS
+def cut_power_of_nodes(cluster: Cluster, kind: str, nodes: list[Node]) -> None:
+    cut_time = time.time()
+    restart_nodes(
+        cluster, kind, nodes, lambda _: discard_unsynchronized_writes(cluster, nodes, cut_time)
+    )
 
-    def remount_disks(_: Node) -> None:
-        for node in nodes:
-            cluster.record_damage(node, node.list_written_files(start_time))
-            _get_disk(node).cut_power()
-            _get_disk(node).unmount()
-            _get_disk(node).mount()
 
-    restart_nodes(cluster, kind, nodes, remount_disks)
+def discard_unsynchronized_writes(cluster: Cluster, nodes: list[Node], cut_time: float) -> None:
+    """`nodes` were killed at the Unix time `cut_time`, inside a recorded fault."""
+    for node in nodes:
+        cluster.record_damage(node, node.list_written_files(cut_time - _UNSYNCHRONIZED_SECONDS))
+        _get_disk(node).cut_power()
+        _get_disk(node).unmount()
+        _get_disk(node).mount()
 
 
 @contextlib.contextmanager
@@ -178,7 +181,7 @@ def fail_disk_writes(cluster: Cluster, *, restarts_node: bool) -> None:
             node.start()
         cluster.supervise_nodes(10, 10)
         cluster.record_damage(node, sorted(file_names.union(node.list_written_files(start_time))))
-        _cut_power(cluster, "power_loss", [node])
+        cut_power_of_nodes(cluster, "power_loss", [node])
 
 
 def fill_log_disk(cluster: Cluster) -> None:
