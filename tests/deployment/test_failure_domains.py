@@ -7,9 +7,16 @@ import pytest
 from fedpace.deployment.launcher import LocalCluster
 from fedpace.deployment.layout import Layout
 from fedpace.errors import InputError
+from fedpace.ledger.records import DomainLossRecord
 from tests.support.installations import run_fedpace, send_request
 from tests.support.processes import list_children
-from tests.support.raw_device import RawDevice, assert_refusal, change_settings, create_payload
+from tests.support.raw_device import (
+    RawDevice,
+    assert_refusal,
+    change_settings,
+    commit_control_record,
+    create_payload,
+)
 from tests.support.traffic import FAST_SETTINGS, call_admin, get_status, run_json
 from tests.support.waiting import wait_until
 
@@ -177,3 +184,22 @@ def test_uploads_continue_without_the_only_voter_of_a_running_site(start_cluster
     cluster = start_cluster(node_count=4, failure_domains=list("aabb"), settings=SETTINGS)
     cluster.kill_node("node3")
     upload_until_acknowledged(RawDevice(cluster.connection), create_payload(), timeout_seconds=10)
+
+
+def test_domain_whose_nodes_have_never_run_stops_no_upload(start_cluster):
+    cluster = start_cluster(node_count=3, failure_domains=list("aab"), settings=SETTINGS)
+    directory, device = cluster.directory, RawDevice(cluster.connection)
+    run_fedpace("node", "add", directory, "node4", "--failure-domain=c", "--base-port", 0)
+    assert get_metadata(cluster).lost_domains == []
+    cluster.kill_node("node3")
+    run_fedpace("domain", "declare-lost", directory, "b", "--yes")
+    assert get_metadata(cluster).lost_domains == ["b", "c"]
+    run_fedpace("node", "add", directory, "node5", "--failure-domain=d", "--base-port", 0)
+    run_fedpace("node", "replace", directory, "node3", "--failure-domain=e", "--yes")
+    assert get_metadata(cluster).lost_domains == ["c", "d", "e"]
+    upload_until_acknowledged(device, create_payload())
+
+    # As after a command that was interrupted before it added the domain's node.
+    record = DomainLossRecord(get_metadata(cluster).control_epoch, "f", is_lost=True)
+    commit_control_record(cluster.connection, record)
+    wait_until(lambda: "f" not in get_metadata(cluster).lost_domains)

@@ -25,7 +25,14 @@ def scan_scopes() -> list[str]:
 
 
 @pytest.fixture
-def node(monkeypatch: pytest.MonkeyPatch, scan_scopes: list[str]) -> NodeStatus:
+def redundancy() -> SimpleNamespace:
+    return SimpleNamespace(absent_nodes=[], lost_domains=[], voters=[], can_move_votes=True)
+
+
+@pytest.fixture
+def node(
+    monkeypatch: pytest.MonkeyPatch, scan_scopes: list[str], redundancy: SimpleNamespace
+) -> NodeStatus:
     """Return the mutable status of a healthy node, which every status request reports."""
     status = NodeStatus(
         version=1,
@@ -45,7 +52,7 @@ def node(monkeypatch: pytest.MonkeyPatch, scan_scopes: list[str]) -> NodeStatus:
         async def get_status(*, scan_scope: str | None) -> SimpleNamespace:
             if scan_scope:
                 scan_scopes.append(scan_scope)
-            return SimpleNamespace(redundancy=None, nodes={"node3": status})
+            return SimpleNamespace(redundancy=redundancy, nodes={"node3": status})
 
         yield SimpleNamespace(get_status=get_status)
 
@@ -74,6 +81,33 @@ async def test_voter_that_cannot_reach_another_is_not_ready(node: NodeStatus):
     with pytest.raises(UnavailableError, match="node3 cannot reach node2"):
         await readiness.wait_for_redundancy(_CONNECTION, 0)
     assert await readiness.find_problems(_CONNECTION, "node2") == []
+
+
+@pytest.mark.parametrize(
+    ("layout", "expected_problem"),
+    [
+        ("ABcA", "a vote has yet to move to domain c"),
+        ("AAAb", "a vote has yet to move to domain b"),
+        ("ABca", "only n0 and n1 vote"),
+        ("ABCd", None),
+        ("AABb", None),
+    ],
+)
+async def test_wait_lasts_until_the_votes_have_moved(node, redundancy, layout, expected_problem):
+    """Each letter is the domain of a node, in upper case on a voter."""
+    redundancy.node_domains = {f"n{index}": item.lower() for index, item in enumerate(layout)}
+    redundancy.voters = [f"n{index}" for index, item in enumerate(layout) if item.isupper()]
+    if expected_problem:
+        with pytest.raises(UnavailableError, match=expected_problem):
+            await readiness.wait_for_redundancy(_CONNECTION, 0)
+        redundancy.can_move_votes = False
+    await readiness.wait_for_redundancy(_CONNECTION, 0)
+
+
+async def test_voter_whose_roster_file_lists_a_removed_node_is_not_ready(node: NodeStatus):
+    node.has_outdated_roster = True
+    with pytest.raises(UnavailableError, match="node3 has not stored the last change"):
+        await readiness.wait_for_redundancy(_CONNECTION, 0)
 
 
 async def test_lost_data_fails_the_wait_unless_it_is_allowed(node: NodeStatus):

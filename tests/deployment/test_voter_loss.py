@@ -85,14 +85,35 @@ def test_nodes_find_the_cluster_after_every_first_voter_is_lost(start_cluster):
         cluster.kill_node(name)
     for number in range(4, 9):
         cluster.start_node(f"node{number}")
+    cluster.wait_until_ready()  # Two voters suffice for the others to serve, so node6 can be last.
     for name in ("node7", "node8"):
-        wait_until(lambda name=name: connection.is_node_ready(name))
         RawDevice(connection, node_name=name).publish_update(create_payload())
     assert device.wait_for_outcome(base)["status"] == "applied"
     metrics = send_request(
         connection, "/metrics", token=connection.monitor_token, node_name="node4"
     )
     assert b"fedpace_voters 3" in metrics.body
+
+
+def test_nodes_start_after_every_member_of_the_last_seal_was_removed(start_cluster):
+    """Both the seal and `node.toml` list only node1 to node3 beside the node itself."""
+    cluster = start_cluster(node_count=3, settings=SETTINGS)
+    directory, new_names = cluster.directory, ["node4", "node5", "node6"]
+    for name in new_names:
+        run_fedpace("node", "add", directory, name, "--base-port", 0)
+        cluster.start_node(name)
+    for name in ("node1", "node2", "node3"):
+        run_fedpace("node", "wait", directory)
+        run_fedpace("node", "remove", directory, name, "--yes")
+        cluster.kill_node(name)
+    wait_for_voters(cluster, new_names)
+    for name in new_names:
+        cluster.kill_node(name)
+    shutil.rmtree(directory / "node4" / "data")
+    for name in new_names:
+        cluster.start_node(name)
+    cluster.wait_until_ready()
+    RawDevice(cluster.connection, node_name="node4").publish_update(create_payload())
 
 
 def is_repaired(cluster):

@@ -78,3 +78,14 @@ async def test_no_second_node_is_invited_while_the_first_is_joining(monkeypatch)
         supervisor.client.is_joining.return_value = is_joining
         await manager._make_next_change()
         assert supervisor.client.invite_node.call_count == expected_count
+
+
+async def test_first_voter_that_does_not_serve_blocks_no_change():
+    """The member of a votes, but its node cannot load the ledger, and so runs no manager."""
+    manager, supervisor = create_manager("abc", {"a": "b", "b": "a"})
+    manager._replica.node_name = "b"
+    await manager._make_next_change()
+    assert supervisor.changes.method_calls == []
+    manager._monitor.has_answered = lambda name: name != "a"
+    await manager._make_next_change()
+    assert [call[0] for call in supervisor.changes.method_calls] == ["remove_voter"]

@@ -2,6 +2,7 @@
 
 import dataclasses
 
+import msgspec
 import pytest
 
 from fedpace.ledger.records import Member
@@ -35,6 +36,9 @@ def create_planner(
         ("ABCb", False, False, 15),
         ("ABC", False, False, 300),
         ("ABC", False, True, 2),
+        ("ABAb", True, False, 0.4),  # Uploads wait for n1, and n3 can end that.
+        ("ABAb", False, False, 2),
+        ("ABAa", False, False, 300),
     ],
 )
 def test_absent_voter_is_removed_at_its_timeout(
@@ -114,16 +118,12 @@ def test_vacant_vote_waits_briefly_for_a_domain_that_has_just_returned(removal_c
 
 
 def test_vote_moves_to_a_domain_without_one_once_its_node_is_stable():
-    assert create_planner("ABAc", n3=Observation(answering_seconds=29)).plan_removal() is None
-    removal = create_planner("ABAc", n3=Observation(answering_seconds=30)).plan_removal()
+    assert create_planner("ABAc", n3=Observation(answering_seconds=1.9)).plan_removal() is None
+    removal = create_planner("ABAc", n3=Observation(answering_seconds=2)).plan_removal()
     assert (removal.name, removal.successors) == ("n2", ["n3"])
     assert create_planner("ABAb").plan_removal() is None
 
 
-@pytest.mark.timeout(20)
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the successor must answer for 30 s, or 120 s"
-)
 @pytest.mark.parametrize("is_stopped", [True, False], ids=["stopped", "unreachable"])
 def test_returned_domain_regains_its_vote_within_ten_seconds(is_stopped):
     """Domain c fails once, and n3 takes its vote. Until it moves back, domain a has a quorum."""
@@ -134,6 +134,32 @@ def test_returned_domain_regains_its_vote_within_ten_seconds(is_stopped):
     removal = create_planner("ABcA", removal_times=removal_times, n2=returned).plan_removal()
     assert removal is not None
     assert removal.successors == ["n2"]
+
+
+@pytest.mark.parametrize(("removal_count", "delay_seconds"), [(1, 2), (2, 8), (3, 600), (9, 600)])
+def test_repeated_partitions_delay_a_domain_by_ten_minutes_at_most(removal_count, delay_seconds):
+    def plan_removal(seconds):
+        times = {"n2": [1.0] * removal_count, "n3": [DAY_SECONDS - 60] * removal_count}
+        planner = create_planner("ABcA", removal_times=times, n2=Observation(seconds))
+        state = msgspec.structs.replace(planner.state, former_voter=planner.members["n2"])
+        return dataclasses.replace(planner, state=state).plan_removal()
+
+    assert plan_removal(delay_seconds - 0.1) is None
+    assert plan_removal(delay_seconds).successors == ["n2"]
+
+
+@pytest.mark.parametrize(("failure_count", "delay_seconds"), [(1, 30), (2, 120), (5, 7680)])
+def test_move_to_a_node_that_failed_to_join_is_retried_ever_more_rarely(
+    failure_count, delay_seconds
+):
+    def plan_removal(seconds):
+        times = {"n3": [DAY_SECONDS - seconds] * failure_count}
+        planner = create_planner("ABcA", removal_times=times)
+        state = msgspec.structs.replace(planner.state, former_voter=planner.members["n3"])
+        return dataclasses.replace(planner, state=state).plan_removal()
+
+    assert plan_removal(delay_seconds - 0.1) is None
+    assert plan_removal(delay_seconds).successors == ["n2"]
 
 
 @pytest.mark.parametrize(("layout", "max_count"), [("ABC", 4), ("ABCa", 2)])

@@ -9,11 +9,14 @@ import dataclasses
 import datetime
 import time
 from contextlib import suppress
+from functools import partial
 from pathlib import Path
 
 import msgspec
 
+from fedpace.client.admin import AdminClient
 from fedpace.deployment.connection import Connection, load_connection
+from fedpace.deployment.departure import run_while_leaving
 from fedpace.deployment.layout import MAX_NODE_COUNT, Layout, plan_member, validate_failure_domain
 from fedpace.deployment.node_files import (
     list_node_directories,
@@ -22,14 +25,17 @@ from fedpace.deployment.node_files import (
     write_node_files,
 )
 from fedpace.deployment.ports import is_port_listening
-from fedpace.deployment.readiness import find_problems, wait_for_other_copies
+from fedpace.deployment.readiness import (
+    find_problems,
+    wait_for_other_copies,
+    wait_for_stored_rosters,
+)
 from fedpace.deployment.sources import create_admin_client
 from fedpace.errors import InputError, UnavailableError
 from fedpace.ledger.absences import can_log_absences
 from fedpace.ledger.failure_domains import get_failure_domain
 from fedpace.ledger.records import (
     VOTER_COUNT,
-    AbsenceRecord,
     DomainLossRecord,
     Member,
     MemberRecord,
@@ -99,11 +105,12 @@ async def remove_node(
         if _get_member(members, name).is_voter:
             await _check_voter_can_leave(connection, name)
         if not force:
-            await _move_copies(connection, members, name, timeout_seconds)
-        await _move_vote(connection, name, timeout_seconds)
+            await _check_copies_can_move(connection, members, name)
+        await _move_roles(connection, name, timeout_seconds, moves_copies=not force)
         await _commit_member(connection, name, None)
     node_urls = {other: url for other, url in connection.node_urls.items() if other != name}
-    dataclasses.replace(connection, node_urls=node_urls).save_file()
+    (connection := dataclasses.replace(connection, node_urls=node_urls)).save_file()
+    await wait_for_stored_rosters(connection)
 
 
 async def _check_voter_can_leave(connection: Connection, name: str) -> None:
@@ -120,28 +127,9 @@ async def _check_voter_can_leave(connection: Connection, name: str) -> None:
         )
 
 
-async def _move_vote(connection: Connection, name: str, timeout_seconds: float) -> None:
-    """Return once `name` is no voter. The cluster replaces one that is leaving."""
-    deadline = time.monotonic() + timeout_seconds
-    async with create_admin_client(connection) as client:
-        while (member := (metadata := await client.get_metadata()).members.get(name)) is not None:
-            if not member.is_voter:
-                return
-            if time.monotonic() > deadline:
-                raise UnavailableError(
-                    f"after {timeout_seconds:g} s, no node has taken over the vote of {name}; a "
-                    "spare node must run, have etcd, and be reachable on etcd's ports"
-                )
-            if metadata.absences.get(name) != "leaving":
-                incarnation = metadata.incarnations.get(name, 0)
-                await client.commit_record(AbsenceRecord(name, incarnation, "leaving"))
-            await asyncio.sleep(_POLL_INTERVAL_SECONDS)
-
-
-async def _move_copies(
-    connection: Connection, members: dict[str, Member], name: str, timeout_seconds: float
+async def _check_copies_can_move(
+    connection: Connection, members: dict[str, Member], name: str
 ) -> None:
-    """Return once the other nodes have three copies of everything, in two domains."""
     domains = {get_failure_domain(member) for member in members.values() if member.name != name}
     if len(domains) == 1 and get_failure_domain(members[name]) not in domains:
         raise InputError(
@@ -153,16 +141,30 @@ async def _move_copies(
             f"{name} may hold data that has too few other copies: {'; '.join(problems)}. "
             "Run `fedpace node wait` first, or pass --force if its disk is lost anyway"
         )
+
+
+async def _move_roles(
+    connection: Connection, name: str, timeout_seconds: float, *, moves_copies: bool
+) -> None:
+    """Return once `name` is no voter, and with `moves_copies` the others have all their copies."""
+    deadline = time.monotonic() + timeout_seconds
+
+    async def wait_for_move() -> None:
+        if moves_copies:
+            await wait_for_other_copies(connection, name, max(deadline - time.monotonic(), 0))
+        while (member := (await client.get_metadata()).members.get(name)) and member.is_voter:
+            if time.monotonic() > deadline:
+                raise UnavailableError(
+                    f"after {timeout_seconds:g} s, no node has taken over the vote of {name}; a "
+                    "spare node must run, have etcd, and be reachable on etcd's ports"
+                )
+            await asyncio.sleep(_POLL_INTERVAL_SECONDS)
+
     async with create_admin_client(connection) as client:
-        # A restart of the node ends its absence, and the others may then delete their new copies.
-        while (
-            can_log_absences(metadata := await client.get_metadata()) and name in metadata.members
-        ):
-            incarnation = metadata.incarnations.get(name, 0)
-            await client.commit_record(AbsenceRecord(name, incarnation, "leaving"))
-            await wait_for_other_copies(connection, name, timeout_seconds)
-            if (await client.get_metadata()).absences.get(name) == "leaving":
-                return
+        metadata = await client.get_metadata()
+        member = metadata.members.get(name)
+        if member and can_log_absences(metadata) and (moves_copies or member.is_voter):
+            await run_while_leaving(client, name, wait_for_move)
 
 
 async def declare_domain_lost(connection: Connection, domain: str) -> Metadata:
@@ -177,7 +179,23 @@ async def declare_domain_lost(connection: Connection, domain: str) -> Metadata:
     # One client, since each new one may first wait for a node of the lost domain.
     async with create_admin_client(connection) as client:
         await client.change_metadata(build_record)
+        await _exempt_unstarted_domains(client)
         return await client.get_metadata()
+
+
+async def _exempt_unstarted_domains(client: AdminClient, new_member: Member | None = None) -> None:
+    """Declare the domains lost that every write would need, although no node of them has run."""
+    metadata = await client.get_metadata()
+    members = metadata.members.values()
+    started = {
+        get_failure_domain(item)
+        for item in members
+        if item.is_voter or item.name in metadata.incarnations
+    }
+    if len(started.difference(metadata.lost_domains)) == 1:
+        domains = set(map(get_failure_domain, [*members, new_member] if new_member else members))
+        for domain in sorted(domains.difference(started, metadata.lost_domains)):
+            await client.change_metadata(partial(_build_domain_loss, domain=domain))
 
 
 def _build_domain_loss(metadata: Metadata, domain: str) -> DomainLossRecord | None:
@@ -225,6 +243,7 @@ async def replace_node(
         if updated != other_config.members:
             save_node_config(other, msgspec.structs.replace(other_config, members=updated))
             changed_directories.append(other)
+    await wait_for_stored_rosters(connection)
     return directory, changed_directories
 
 
@@ -272,13 +291,6 @@ def _retire_data(directory: NodeDirectory, retired_directory: Path) -> None:
 
 
 async def _commit_member(connection: Connection, name: str, member: Member | None) -> None:
-    def build_loss_record(metadata: Metadata) -> DomainLossRecord | None:
-        """Every write would need a second domain at once, although its node has not started."""
-        domains = set(map(get_failure_domain, metadata.members.values()))
-        if member is not None and len(domains) == 1 and get_failure_domain(member) not in domains:
-            return _build_domain_loss(metadata, get_failure_domain(member))
-        return None
-
     def build_record(metadata: Metadata) -> MemberRecord | None:
         # The node may have gained or lost its vote since the caller read `member`.
         current = metadata.members.get(name)
@@ -286,9 +298,10 @@ async def _commit_member(connection: Connection, name: str, member: Member | Non
         return None if current == updated else MemberRecord(metadata.control_epoch, name, updated)
 
     async with create_admin_client(connection) as client:
-        if build_loss_record(await client.get_metadata()):
-            await client.change_metadata(build_loss_record)
+        await _exempt_unstarted_domains(client, member)
         await client.change_metadata(build_record)
+        # A removal, or a concurrent command, can leave only one domain whose nodes have run.
+        await _exempt_unstarted_domains(client)
 
 
 async def _get_members(connection: Connection) -> dict[str, Member]:

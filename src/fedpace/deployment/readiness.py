@@ -1,17 +1,20 @@
 """Decides whether a cluster can tolerate the loss of a node, as a restart or removal requires."""
 
 import asyncio
+import contextlib
 import time
 from collections.abc import Callable
 
 from fedpace.deployment.connection import Connection
 from fedpace.deployment.sources import create_admin_client
 from fedpace.errors import UnavailableError
+from fedpace.ledger.records import VOTER_COUNT
 from fedpace.protocol.admin_messages import NodeStatus
-from fedpace.protocol.storage_status import ScanScope
+from fedpace.protocol.storage_status import RedundancyStatus, ScanScope
 
 _POLL_INTERVAL_SECONDS = 0.2
 _VERIFICATION_TIMEOUT_SECONDS = 90.0
+_ROSTER_TIMEOUT_SECONDS = 15.0
 
 
 class _RedundancyCheck:
@@ -73,6 +76,8 @@ class _RedundancyCheck:
         ]
         problems += [f"{name} is logged as absent" for name in absent_names if name in nodes]
         problems += [f"domain {domain} is declared lost" for domain in lost_domains]
+        if self._ignored_name is None and status.redundancy and not problems:
+            problems += _list_pending_voter_changes(status.redundancy)
         # Two voters that commit only through the third have no quorum once it stops.
         return nodes, problems or [
             f"{name} cannot reach {other_name}"
@@ -89,12 +94,27 @@ class _RedundancyCheck:
                 return f"does not vote yet ({problem.message})"
         if node.is_voting is False:
             return "does not vote (its etcd member does not commit)"
+        if node.has_outdated_roster:
+            return "has not stored the last change of the members"
         if node.storage.lost_count and not self._allows_lost_data:
             return (
                 f"finds no intact copy of {node.storage.lost_count} extents, so keep every old "
                 "disk (see the runbook for data_lost)"
             )
         return None
+
+
+def _list_pending_voter_changes(redundancy: RedundancyStatus) -> list[str]:
+    """Two nodes vote during a change, and before it, uploads may need a single voter."""
+    if not (redundancy.can_move_votes and (names := redundancy.voters)):
+        return []
+    if len(names) < VOTER_COUNT:
+        return [f"only {' and '.join(names)} vote"]
+    domains = set(redundancy.node_domains.values())
+    voter_domains = {redundancy.node_domains.get(name) for name in names}
+    if len(voter_domains) < min(VOTER_COUNT, len(domains)):
+        return [f"a vote has yet to move to domain {' or '.join(sorted(domains - voter_domains))}"]
+    return []
 
 
 def _has_verified(node: NodeStatus, sequence: int) -> bool:
@@ -135,6 +155,23 @@ async def wait_for_other_copies(
         connection, ignored_name, allows_lost_data=False, scan_scope="unverified"
     )
     await _wait_for_check(check, timeout_seconds, lambda _: None)
+
+
+async def wait_for_stored_rosters(connection: Connection) -> None:
+    """Return once no cold start needs a removed node, or a moved one at its old address.
+
+    The change is committed already, so a timeout is no failure. `node wait` checks it again.
+    """
+    with contextlib.suppress(UnavailableError, TimeoutError):
+        async with (
+            asyncio.timeout(_ROSTER_TIMEOUT_SECONDS),
+            create_admin_client(connection) as client,
+        ):
+            while any(
+                node and node.is_voting and node.has_outdated_roster
+                for node in (await client.get_status()).nodes.values()
+            ):
+                await asyncio.sleep(_POLL_INTERVAL_SECONDS)
 
 
 async def _wait_for_check(

@@ -4,6 +4,7 @@ The ledger always lists three voters. One that etcd has removed stays listed unt
 about to vote, so an acknowledgement that needed its failure domain still waits for one.
 """
 
+from fedpace.ledger.failure_domains import FailureDomains
 from fedpace.ledger.records import VOTER_COUNT, VoterRecord
 from fedpace.ledger.state import Metadata
 
@@ -11,6 +12,15 @@ from fedpace.ledger.state import Metadata
 def can_change_voters(metadata: Metadata) -> bool:
     """Return whether every member can read VoterRecord and the state of the voters in etcd."""
     return metadata.format_version >= 4
+
+
+def is_minority_voter_required(metadata: Metadata, domains: FailureDomains) -> bool:
+    """Return whether uploads are refused while the ledger is in only one failure domain.
+
+    Three domains must serve without any one node. Until its vote can move to the third domain, they
+    can do so only as release 0.3.0 did, with the two voters that share a domain.
+    """
+    return can_change_voters(metadata) or domains.count_domains(metadata.members) < VOTER_COUNT
 
 
 def apply_voters(metadata: Metadata, record: VoterRecord) -> bool:

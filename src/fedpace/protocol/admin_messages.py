@@ -54,6 +54,8 @@ class NodeStatus(msgspec.Struct, kw_only=True):
     unreachable_voters: list[str] = []  # Those that did not answer this voter for this status.
     # Those whose last heartbeat from this voter failed. None: no voter, or before 0.4.0.
     silent_nodes: list[str] | None = None
+    # This voter's roster file lacks a change of the members. A cold start needs the earlier ones.
+    has_outdated_roster: bool = False
 
 
 class StalenessSummary(msgspec.Struct, frozen=True):

@@ -3,13 +3,18 @@
 import asyncio
 import contextlib
 import signal
+from unittest.mock import Mock
 
+import msgspec
 import pytest
 
 from fedpace.errors import UnavailableError
 from fedpace.log.etcd import keyspace, membership
+from fedpace.log.etcd.directory import MemberDirectory
+from fedpace.log.etcd.gate_messages import RosterMessage
 from fedpace.log.etcd.gateway import RangeResponse
 from fedpace.log.etcd.roster import create_roster, read_roster_file, write_roster_file
+from fedpace.log.etcd.roster_tracker import RosterTracker
 from fedpace.log.ledger_log import Manifest
 from tests.support.etcd_cluster import NAMES, EtcdCluster, create_voter
 from tests.support.etcd_damage import shift_applied_index, start_on_full_disk
@@ -68,6 +73,40 @@ async def test_former_voters_do_not_impersonate_the_cluster(cluster):
     for name in ("node2", "node3"):
         await cluster.wait_for_status(name, lambda status: "to be invited" in status.reason)
         assert not cluster.list_children(name)
+
+
+async def remove_spares_from_roster(cluster):
+    changes = cluster.create_changes()
+
+    async def update_roster():
+        state = (await changes.finish_change()).state
+        roster = state.roster.replace_nodes(state.roster.voters, state.roster.voter_names)
+        await changes.update_nodes(state, roster)
+        return roster
+
+    roster = await poll_until(update_roster)
+    for name in roster.voter_names:
+        await cluster.wait_for_status(name, lambda status: status.roster_epoch == roster.epoch)
+    return roster
+
+
+@pytest.mark.parametrize("disk", ["empty", "old"])
+async def test_cold_start_informs_a_voter_that_knows_only_former_voters(cluster, disk):
+    """node1 answers from the start, so the other two have no absent voter to search for."""
+    await remove_spares_from_roster(cluster)
+    cluster.save_running_disk("node1")
+    await replace_voter(cluster, "node3", "node4")
+    await replace_voter(cluster, "node2", "node5")
+    roster = await remove_spares_from_roster(cluster)
+    cluster.kill_nodes(*roster.voter_names)
+    cluster.erase_disk("node1") if disk == "empty" else cluster.restore_disk("node1")
+    cluster.start_nodes("node4", "node5")
+    await assert_no_member_starts(cluster, ["node4", "node5"], "needs node1 (")
+    cluster.signal_nodes(signal.SIGSTOP, "node4", "node5")
+    cluster.start_nodes("node1")
+    await assert_no_member_starts(cluster, ["node1"], "needs node2 and node3 (")
+    cluster.signal_nodes(signal.SIGCONT, "node4", "node5")
+    await cluster.verify_recovery(roster.voter_names)
 
 
 async def test_pair_with_an_empty_disk_starts_once_the_others_are_declared_lost(cluster):
@@ -287,6 +326,16 @@ async def test_cold_start_restores_a_voter_whose_successor_no_file_names(cluster
     state = (await poll_until(cluster.create_changes().finish_change)).state
     assert state.roster.voter_names == list(NAMES)
     assert {tuple(read_stored_names(cluster, name)) for name in NAMES} == {NAMES}
+
+
+async def test_moved_voter_with_an_empty_disk_accepts_a_roster_with_its_old_address(tmp_path):
+    voters = [create_voter(name) for name in NAMES]
+    moved, roster = msgspec.structs.replace(voters[0], host="127.0.0.2"), create_roster(voters)
+    rosters = RosterTracker(MemberDirectory(tmp_path), moved, [moved, *voters[1:]], None, Mock())
+    for caller, is_accepted in ((create_voter("node2"), False), (voters[1], True)):
+        message = RosterMessage(caller, roster, roster.cluster_token)
+        await rosters.answer_call(msgspec.msgpack.encode(message))
+        assert (rosters.newest == roster) == is_accepted
 
 
 def test_roster_file_is_replaced_without_allocating_space(tmp_path):

@@ -102,8 +102,9 @@ class Candidacy:
             if reason != self.reason:
                 self.reason = reason
                 _logger.info("etcd is waiting", reason=reason)
+        # A voter with an earlier roster may know no other current voter, and cannot ask for it.
         epoch = self._rosters.newest.epoch
-        if absent_names or any(status.roster_epoch > epoch for status in statuses.values()):
+        if absent_names or any(status.roster_epoch != epoch for status in statuses.values()):
             await self._rosters.search_roster()
         return None
 

@@ -113,6 +113,15 @@ class EtcdLog(LedgerLog):
         root = await self._run_operation(keyspace.read_root)
         return None if root is None else root.manifest
 
+    async def read_roster_nodes(self) -> dict[str, Member] | None:
+        """Return the current nodes, each voter where it answers. Fixed voters have no roster."""
+        if (state := (await self._read_root()).voter_state) is None:
+            return None
+        names = state.roster.voter_names
+        return state.roster.nodes | {
+            item.name: item for item in self.list_voters() if item.name in names
+        }
+
     async def trim_records(self, manifest: Manifest) -> None:
         """Store `manifest`, then compact. The next call repeats a compaction that failed."""
         while (root := await self._read_root()).manifest.sequence < manifest.sequence:

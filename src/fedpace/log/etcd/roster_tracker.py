@@ -58,6 +58,14 @@ class RosterTracker:
         addresses = self._moved_voters | {self._own_member.name: self._own_member}
         return [addresses.get(voter.name, voter) for voter in self.newest.voters]
 
+    def is_outdated(self, members: Mapping[str, Member]) -> bool:
+        """Return whether the file lists other nodes or addresses than the ledger's `members`."""
+        if self.stored is None:
+            return False
+        return self.stored.nodes.keys() != members.keys() or not all(
+            _is_listed(member, self.stored) for member in members.values()
+        )
+
     def set_ledger_members(self, members: Iterable[Member]) -> None:
         self._other_addresses = {member.name: member for member in members if member.is_voter}
         if self.newest.epoch == FIXED_EPOCH:
@@ -172,7 +180,9 @@ class RosterTracker:
     async def answer_call(self, body: bytes) -> bytes:
         """Exchange rosters with a node of the same installation."""
         request = msgspec.msgpack.decode(body, type=RosterMessage)
-        if not _is_same_installation(request, self._build_message()):
+        # An empty disk has only `node.toml`, and the caller's roster may lack this node's move.
+        is_known = self.stored is None and _is_listed(request.member, self.newest)
+        if not (is_known or _is_same_installation(request, self._build_message())):
             return msgspec.msgpack.encode(RosterMessage(self._own_member))
         self.adopt_roster(request.roster)
         return msgspec.msgpack.encode(self._build_message())
@@ -206,15 +216,15 @@ class RosterTracker:
             self._on_change()
 
 
+def _is_listed(member: Member, roster: Roster | None) -> bool:
+    listed = roster.nodes.get(member.name) if roster else None
+    return listed is not None and listed.peer_address == member.peer_address
+
+
 def _is_same_installation(first: RosterMessage, second: RosterMessage) -> bool:
     """Linked installations share a certificate authority and node names, but no address."""
-
-    def is_listed(member: Member, roster: Roster | None) -> bool:
-        listed = roster.nodes.get(member.name) if roster else None
-        return listed is not None and listed.peer_address == member.peer_address
-
     if first.cluster_token and first.cluster_token == second.cluster_token:
         return True
     # A node with an empty disk has no token, and a recovery creates a new one.
-    flags = is_listed(first.member, second.roster), is_listed(second.member, first.roster)
+    flags = _is_listed(first.member, second.roster), _is_listed(second.member, first.roster)
     return all(flags) if first.roster and second.roster else any(flags)

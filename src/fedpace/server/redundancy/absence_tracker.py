@@ -1,4 +1,4 @@
-"""Logs which members are absent, and ends the declared loss of a domain that has returned.
+"""Logs which members are absent, and ends abandoned removals and the loss of a returned domain.
 
 A wrong absence only makes extra copies, so one node's heartbeats are evidence enough. Only an
 operator declares a domain lost, because that weakens what an acknowledgement means.
@@ -25,6 +25,8 @@ from fedpace.server.replica.replica import Replica
 _INTERVAL_SECONDS = 0.5
 # A longer interval means that this process was paused, which must count against no member.
 _MAX_INTERVAL_SECONDS = 2.0
+# `fedpace node remove` repeats its AbsenceRecord every few seconds for as long as it runs.
+_DEPARTURE_TIMEOUT_SECONDS = 15.0
 
 _logger = structlog.get_logger()
 
@@ -48,11 +50,14 @@ class AbsenceTracker:
         self._replica, self._store, self._monitor = replica, store, monitor
         self._unreachable_seconds: dict[tuple[str, int], float] = {}  # By name and incarnation.
         self._working_seconds: dict[str, float] = {}  # By lost domain.
+        # Since the last record that said so, by leaving node and the count of those records.
+        self._leaving_seconds: dict[tuple[str, int], float] = {}
 
     async def run(self) -> None:
         # Separately, since the check of a domain can wait for a voter.
         async with asyncio.TaskGroup() as group:
             group.create_task(self._repeat_step(self._track_nodes))
+            group.create_task(self._repeat_step(self._track_departures))
             group.create_task(self._repeat_step(self._track_lost_domains))
 
     async def _repeat_step(self, run_step: Callable[[float], Awaitable[None]]) -> NoReturn:
@@ -92,6 +97,28 @@ class AbsenceTracker:
             ):
                 _logger.warning("rebuilding the copies of an unreachable node", name=name)
 
+    async def _track_departures(self, elapsed_seconds: float) -> None:
+        """A leaving node takes no copy and no vote, so that must end with the command."""
+        metadata, counts = self._replica.state.metadata, self._replica.departure_counts
+        self._leaving_seconds = {
+            (name, counts[name]): self._leaving_seconds.get((name, counts[name]), 0.0)
+            + elapsed_seconds
+            for name, reason in metadata.absences.items()
+            if reason == "leaving"
+        }
+        for (name, _), seconds in self._leaving_seconds.items():
+            if seconds >= _DEPARTURE_TIMEOUT_SECONDS and not self._is_moving_copies(name):
+                record = AbsenceRecord(name, metadata.incarnations.get(name, 0), None)
+                if await self._commit_as_publisher(record):
+                    _logger.warning("the removal of a node was abandoned", name=name)
+
+    def _is_moving_copies(self, leaving_name: str) -> bool:
+        """The command of release 0.4.0 logs only one record, so a move ends unless a node fails."""
+        names = self._replica.state.members.keys() - {leaving_name}
+        return all(map(self._monitor.is_reachable, names)) and not all(
+            map(self._monitor.has_all_copies, names)
+        )
+
     async def _track_lost_domains(self, elapsed_seconds: float) -> None:
         metadata = self._replica.state.metadata
         control_epoch = metadata.control_epoch  # A later declaration voids the record.
@@ -110,6 +137,8 @@ class AbsenceTracker:
         """Return whether uploads would go on if they needed `domain` again."""
         state, available_bytes = self._replica.state, self._store.peer_available_bytes
         members = [item for item in state.members.values() if get_failure_domain(item) == domain]
+        if not members:  # An interrupted command declared it lost, and then added no node.
+            return True
         if not any(
             self._monitor.has_answered(item.name) and available_bytes.get(item.name, 1) > 0
             for item in members
@@ -118,7 +147,8 @@ class AbsenceTracker:
         voter_domains = {
             get_failure_domain(item) for item in state.members.values() if item.is_voter
         }
-        if len(voter_domains) == 1 and domain not in voter_domains:
+        remaining_domains = voter_domains.difference(state.metadata.lost_domains)
+        if len(remaining_domains) == 1 and domain not in voter_domains:
             return False  # The ledger would be in one domain, until a vote has moved to this one.
         has_sequence = self._replica.ledger_copies.has_sequence
         voters = [item for item in members if item.is_voter]

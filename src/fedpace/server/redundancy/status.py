@@ -8,6 +8,7 @@ from fedpace.ledger.absences import list_absent_nodes
 from fedpace.ledger.failure_domains import FailureDomains, LossOutcome
 from fedpace.ledger.records import Member
 from fedpace.ledger.state import Metadata
+from fedpace.ledger.voters import can_change_voters, is_minority_voter_required
 from fedpace.protocol.admin_messages import NodeStatus, Problem
 from fedpace.protocol.storage_status import CopyCounts, RedundancyStatus
 
@@ -61,6 +62,7 @@ def summarize_redundancy(metadata: Metadata, nodes: _Nodes) -> RedundancyStatus:
         absent_nodes=list_absent_nodes(metadata),
         copy_counts=_select_copy_counts(metadata, nodes),
         voters=max(rosters, default=(0, []))[1],
+        can_move_votes=can_change_voters(metadata),
     )
 
 
@@ -70,7 +72,8 @@ def find_redundancy_problems(metadata: Metadata, nodes: _Nodes) -> Iterator[Prob
         yield Problem("domain_lost", f"domain {domain} is declared lost, so writes do not need it")
     up_names = {name for name, node in nodes.items() if node and node.has_quorum}
     voting_names = {name for name, node in nodes.items() if node and node.is_voting is not False}
-    minority_names = sorted(voter.name for voter in domains.minority_voters)
+    is_required = is_minority_voter_required(metadata, domains)
+    minority_names = sorted(voter.name for voter in domains.minority_voters if is_required)
     if up_names and domains.count_domains(up_names) < domains.required_domain_count:
         causes = f"only domain {domains.by_node.get(min(up_names))} has a running node"
     elif up_names and minority_names and voting_names.isdisjoint(minority_names):

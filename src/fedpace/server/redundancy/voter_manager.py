@@ -1,6 +1,6 @@
 """Keeps three working voters: observes the nodes, and executes what `voter_planner.py` decides.
 
-The first working voter by name makes the changes. That only avoids duplicate work, and any voter
+The first serving voter by name makes the changes. That only avoids duplicate work, and any voter
 that shuts down removes an absent one itself.
 """
 
@@ -58,7 +58,14 @@ class VoterManager:
         return self._supervisor.get_status().is_running and self._replica.has_quorum
 
     def _is_first_voter(self) -> bool:
-        return self._working_names[:1] == [self._replica.node_name]
+        """A voter runs no manager until it serves and the ledger lists its vote."""
+        members = self._replica.state.members
+        names = [
+            name
+            for name in self._working_names
+            if self._monitor.has_answered(name) and name in members and members[name].is_voter
+        ]
+        return (names or self._working_names)[:1] == [self._replica.node_name]
 
     async def _observe_nodes(self) -> NoReturn:
         step_time = time.monotonic()

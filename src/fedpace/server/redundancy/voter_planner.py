@@ -20,6 +20,8 @@ _UNREACHABLE_TIMEOUT_SECONDS = 15.0
 # Without a successor, its removal only lets the other two restart after a crash. If it returns in
 # this time instead, as after most pauses and partitions, it can stand in for either at once.
 _NO_SUCCESSOR_TIMEOUT_SECONDS = 300.0
+# Uploads wait for the only voter outside the domain of the other two, if it is stopped or silent.
+_AWAITED_STOPPED_TIMEOUT_SECONDS, _AWAITED_UNREACHABLE_TIMEOUT_SECONDS = 0.4, 2.0
 # A voter that shuts down removes an absent one first, or it could not restart without that one.
 _SHUTDOWN_TIMEOUT_SECONDS = 2.0
 # For a node that answers, but whose member does not vote. It is longer than a rejoin.
@@ -28,7 +30,10 @@ _NOT_VOTING_TIMEOUT_SECONDS = 45.0
 _MAX_RESERVATION_SECONDS = 60.0
 # Each removal of the last day multiplies the time for which a node must answer without a gap.
 _FIRST_DELAY_SECONDS, _DELAY_FACTOR, _REMOVAL_MEMORY_SECONDS = 0.5, 4.0, 86_400.0
-_MAX_VACANCY_DELAY_SECONDS = 600.0  # While only two nodes vote.
+_MAX_DELAY_SECONDS = 600.0
+# Until a domain without a voter gets one, the loss of another domain stops the service. So its node
+# must answer only briefly, unless it has been removed more often than this in the last day.
+_RETURN_DELAY_SECONDS, _MAX_PROMPT_RETURN_COUNT = 2.0, 2
 # A second voter in one domain must be replaced later, and until then that domain's loss stops the
 # service. So a vacant vote waits for the other domains: for this many invitations of their nodes,
 # of at most 10 s each, and for a node that answers and becomes eligible within this time.
@@ -86,7 +91,7 @@ class VoterPlanner:
         pair, former = self.state.roster.voter_names, self.state.former_voter
         if len(pair) == VOTER_COUNT or (former is not None and self._is_reserved_for(former.name)):
             return []
-        names = self._rank_candidates(pair, _MAX_VACANCY_DELAY_SECONDS)
+        names = self._rank_candidates(pair, _MAX_DELAY_SECONDS)
         if awaited_names := self._list_awaited_nodes(pair):
             return [name for name in names if name in awaited_names]
         return names
@@ -100,10 +105,18 @@ class VoterPlanner:
     def _get_removal_timeout(self, name: str, is_shutting_down: bool) -> float:
         if is_shutting_down:
             return _SHUTDOWN_TIMEOUT_SECONDS
-        if self._get_observation(name).is_stopped:
-            return min(_STOPPED_TIMEOUT_SECONDS, self.rebuild_after_seconds)
         pair = [other for other in self.state.roster.voter_names if other != name]
-        if self._rank_candidates(pair, _MAX_VACANCY_DELAY_SECONDS):
+        has_successor = bool(self._rank_candidates(pair, _MAX_DELAY_SECONDS))
+        is_stopped = self._get_observation(name).is_stopped
+        if has_successor and self._is_awaited_by_uploads(name):
+            return (
+                _AWAITED_STOPPED_TIMEOUT_SECONDS
+                if is_stopped
+                else _AWAITED_UNREACHABLE_TIMEOUT_SECONDS
+            )
+        if is_stopped:
+            return min(_STOPPED_TIMEOUT_SECONDS, self.rebuild_after_seconds)
+        if has_successor:
             return min(_UNREACHABLE_TIMEOUT_SECONDS, self.rebuild_after_seconds)
         return _NO_SUCCESSOR_TIMEOUT_SECONDS
 
@@ -115,17 +128,29 @@ class VoterPlanner:
             return (
                 Removal(name, "it does not vote", self._rank_candidates(pair)) if is_due else None
             )
-        # A working voter is replaced only to reach one more domain, by a node that has proved
-        # stable. The voter's own removals count too, in case that node fails to join each time.
+        # A working voter is replaced only to reach one more domain.
         domains = FailureDomains(self.members)
         successors = [
             candidate
-            for candidate in self._rank_candidates(pair)
+            for candidate in self._rank_candidates(pair, _MAX_DELAY_SECONDS)
             if domains.count_domains([*pair, candidate]) > domains.count_domains([*pair, name])
-            and self._get_stable_seconds(candidate)
-            >= self.rebuild_after_seconds * self._compute_delay_factor(candidate, name)
+            and self._is_move_due(candidate)
         ]
         return Removal(name, "another failure domain can have a voter", successors)
+
+    def _is_move_due(self, candidate: str) -> bool:
+        """Return whether `candidate` may take the vote of a working voter now."""
+        is_flapping = len(self._list_removal_times(candidate)) > _MAX_PROMPT_RETURN_COUNT
+        delay_seconds = _MAX_DELAY_SECONDS if is_flapping else _RETURN_DELAY_SECONDS
+        if self._get_stable_seconds(candidate) < delay_seconds:
+            return False
+        former, domains = self.state.former_voter, FailureDomains(self.members)
+        if former is None or domains.by_node.get(former.name) == domains.by_node[candidate]:
+            return True
+        # The last removal may have been for a node that then failed to join, and will fail again.
+        times = self._list_removal_times(former.name)
+        retry_seconds = self.rebuild_after_seconds * _DELAY_FACTOR ** (len(times) - 1)
+        return all(self.now_seconds - item >= retry_seconds for item in times)
 
     def _list_awaited_nodes(self, pair: list[str]) -> list[str]:
         """Return the nodes of domains without a voter, while one of them may soon take the vote."""
@@ -147,13 +172,16 @@ class VoterPlanner:
 
     def _is_reserved_for(self, name: str) -> bool:
         """Return whether the absent node may soon return, and uploads do not wait for it."""
-        minority_voters = FailureDomains(self.members, self.lost_domains).minority_voters
         limit_seconds = min(self.rebuild_after_seconds, _MAX_RESERVATION_SECONDS)
         return (
             0 < self._get_observation(name).absent_seconds < limit_seconds
             and name not in self.leaving_names
-            and all(voter.name != name for voter in minority_voters)
+            and not self._is_awaited_by_uploads(name)
         )
+
+    def _is_awaited_by_uploads(self, name: str) -> bool:
+        minority_voters = FailureDomains(self.members, self.lost_domains).minority_voters
+        return any(voter.name == name for voter in minority_voters)
 
     def _rank_candidates(
         self, pair: list[str], max_delay_seconds: float = float("inf")
@@ -192,8 +220,8 @@ class VoterPlanner:
         ages = (self.now_seconds - item for item in self._list_removal_times(name))
         return min([self._get_observation(name).answering_seconds, *ages])
 
-    def _compute_delay_factor(self, *names: str) -> float:
-        return _DELAY_FACTOR ** sum(len(self._list_removal_times(name)) for name in names)
+    def _compute_delay_factor(self, name: str) -> float:
+        return _DELAY_FACTOR ** len(self._list_removal_times(name))
 
     def _list_removal_times(self, name: str) -> list[float]:
         start_seconds = self.now_seconds - _REMOVAL_MEMORY_SECONDS

@@ -6,6 +6,7 @@ two sites, losing that domain could leave an acknowledged payload without its he
 
 import asyncio
 import sys
+import time
 from typing import NoReturn
 
 from fedpace.errors import FedpaceError, UnavailableError
@@ -16,6 +17,7 @@ from fedpace.log.ledger_log import LedgerLog
 from fedpace.server.replica.batching import Batcher, compute_batch_interval
 
 _MAX_CONCURRENT_CHECK_COUNT = 4
+_ATTEMPT_TIMEOUT_SECONDS, _ATTEMPT_INTERVAL_SECONDS = 1.0, 5.0
 
 
 class LedgerCopies:
@@ -23,7 +25,7 @@ class LedgerCopies:
 
     def __init__(self, log: LedgerLog, store: ExtentStore) -> None:
         self._log, self._locations = log, store.locations
-        self._confirmed_sequence = 0
+        self._confirmed_sequence, self._next_attempt_time = 0, 0.0
         self._checks: Batcher[int] = Batcher(
             self._check_sequences,
             max_batch_size=sys.maxsize,
@@ -43,6 +45,15 @@ class LedgerCopies:
             and sequence > self._confirmed_sequence
         ):
             await self._checks.submit(sequence)
+
+    async def try_confirming_sequence(self, sequence: int) -> None:
+        """As `confirm_sequence`, but it waits only briefly, and only for a voter that works."""
+        if time.monotonic() >= self._next_attempt_time:
+            try:
+                async with asyncio.timeout(_ATTEMPT_TIMEOUT_SECONDS):
+                    await self.confirm_sequence(sequence)
+            except (UnavailableError, TimeoutError):
+                self._next_attempt_time = time.monotonic() + _ATTEMPT_INTERVAL_SECONDS
 
     async def has_sequence(self, voter: Member, sequence: int) -> bool:
         """Return whether the voter's own disk has the committed records through `sequence`."""

@@ -6,6 +6,7 @@ import random
 import secrets
 import sys
 import time
+from collections import Counter
 from collections.abc import Callable, Sequence
 from contextlib import aclosing, suppress
 from dataclasses import dataclass
@@ -26,6 +27,7 @@ from fedpace.ledger.records import Record, decode_record, decode_value, encode_r
 from fedpace.ledger.runs import RUN_ID_BITS
 from fedpace.ledger.segments import Segment, build_segment_records
 from fedpace.ledger.state import LedgerState
+from fedpace.ledger.voters import is_minority_voter_required
 from fedpace.log.etcd.gateway import NoSpaceError
 from fedpace.log.etcd.log import EtcdLog
 from fedpace.log.ledger_log import LedgerLog, Manifest, TrimmedError
@@ -99,6 +101,8 @@ class Replica:
         self.has_quorum = False
         self._is_cut_off, self._answer_count = False, 0
         self.unsealed_bytes = 0
+        # By node, how often `fedpace node remove` has logged that it is leaving, also repeatedly.
+        self.departure_counts: Counter[str] = Counter()
         # From the start of the last version's step until this node applied its record.
         self.last_step_seconds = 0.0
         # Runs when the incarnation, the settings, the members, the credentials or the retained
@@ -144,13 +148,15 @@ class Replica:
         own_member = known_members.get(self.node_name)
         if isinstance(self.log, EtcdLog) and not (own_member and own_member.is_voter):
             self.log.set_interval_factor(_LOADING_INTERVAL_FACTOR)
-        # Voters may have moved since the manifest's seal, or since this node last knew the members.
+        # Without a roster, voters may have moved since the manifest's seal, or since this node
+        # last knew the members.
         for prefers_known_members in itertools.cycle((True, False)):
             try:
                 manifest = await self._read_manifest()
                 root = decode_value(manifest.data, Root)
                 self._store.set_members(
-                    {**root.members, **known_members} if prefers_known_members else root.members
+                    await self._read_roster_nodes()
+                    or (root.members | known_members if prefers_known_members else root.members)
                 )
                 self._store.set_archive(root.archive_url)
                 try:
@@ -269,7 +275,10 @@ class Replica:
 
     async def confirm_applied_records(self) -> None:
         """Call it between reading a receipt from the state and sending it."""
-        await self.ledger_copies.confirm_sequence(self.state.sequence)
+        if is_minority_voter_required(self.state.metadata, self._store.locations.placement.domains):
+            await self.ledger_copies.confirm_sequence(self.state.sequence)
+        else:
+            await self.ledger_copies.try_confirming_sequence(self.state.sequence)
 
     async def confirm_quorum(self) -> None:
         """Return once any operation on the log has succeeded, also one that began earlier.
@@ -302,6 +311,9 @@ class Replica:
         if (manifest := await self.log.read_manifest()) is None:
             raise UnavailableError("the ledger log has no manifest yet")
         return manifest
+
+    async def _read_roster_nodes(self) -> dict[str, records.Member] | None:
+        return await self.log.read_roster_nodes() if isinstance(self.log, EtcdLog) else None
 
     async def _probe_quorum(self) -> NoReturn:
         """Only a voter acts on `has_quorum` without a request, so another node probes rarely."""
@@ -427,6 +439,8 @@ class Replica:
         is_valid = apply_record(self.state, sequence, record)
         if (results := self._commit_results.get(data)) is not None:
             results.append(self.state.updates.next_number - first_number if is_valid else None)
+        if isinstance(record, records.AbsenceRecord) and record.reason == "leaving":
+            self.departure_counts[record.node] += 1
         if not is_valid:
             return
         self._unsealed_records.append((sequence, data))

@@ -141,6 +141,7 @@ class StatusCollector:
             spool_bytes=services.spool.used_bytes,
             etcd_database_bytes=etcd.database_bytes if etcd else None,
             roster=(roster.epoch, roster.voter_names) if roster else None,
+            has_outdated_roster=bool(supervisor and supervisor.rosters.is_outdated(state.members)),
             storage=storage,
             first_incarnation=services.refusal_log.first_incarnation,
         )
