@@ -12,7 +12,7 @@ Each `fedpace_upload` hashed whatever the flash held at that time.
 
 ## Fix
 
-`fedpace_write_update` records a CRC-32 in `fedpace_update`, and `fedpace_upload` refuses a payload that differs as `corrupt_payload`. SHA-256 was not possible, since that function has no platform argument. Firmware that writes its own payload has no checksum, and is not checked.
+`fedpace_write_update` records a CRC-32 in `fedpace_update`, and `fedpace_upload` refuses a payload that differs as `corrupt_payload`. SHA-256 was not possible, since that function has no platform argument. Firmware that writes its own payload can compute it with `fedpace_update_checksum`. Without one, a resumed call compares the payload with the previous call's, which covers an outage but not a reboot.
 
 ## Cost
 
@@ -20,4 +20,4 @@ Each `fedpace_upload` hashed whatever the flash held at that time.
 
 ## Test
 
-`test_payload_that_changed_in_flash_is_discarded` in `tests/client/test_c_client.py`
+`test_payload_that_changed_in_flash_is_discarded` and `test_payload_without_a_checksum_is_compared_with_the_previous_call` in `tests/client/test_c_client.py`

@@ -18,7 +18,7 @@ During a download or an upload, the runner checks in after 30 s, and then at int
 
 ## Cost
 
-A device with `install=` makes one more request per interval during a long transfer. Under a data cap, an outage of uploads can thus use twice the check-ins' share, while no job uses its own.
+A device makes one more request per interval during a long transfer. Under a data cap, an outage of uploads can thus use twice the check-ins' share, while no job uses its own.
 
 ## Test
 

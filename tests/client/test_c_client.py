@@ -68,7 +68,9 @@ def run_call(program_directory, tmp_path):
         installed_version=0,
         stored=b"",
     ):
-        (tmp_path / "storage.bin").write_bytes(PAYLOAD if call in ("upload", "outage") else stored)
+        (tmp_path / "storage.bin").write_bytes(
+            PAYLOAD if call in ("upload", "outage", "changed") else stored
+        )
         arguments = [call, device_id, piece_bytes, attempt_count, installed_version]
         arguments += [BASE_VERSION, DIGEST, len(PAYLOAD), len(stored)]
         command = [program_directory / "driver", *map(str, arguments)]
@@ -287,6 +289,63 @@ async def test_payload_that_changed_in_flash_is_discarded(program_directory, nod
     assert "/check-in/" in nodes.requests[-1].head
 
 
+async def test_meter_discards_a_payload_that_a_power_loss_has_emptied(
+    program_directory, nodes, tmp_path
+):
+    offer = format_vector("train", digest=DIGEST, length=len(PAYLOAD))
+    nodes.responses += [offer, format_range(0), *[format_refusal("forbidden")] * 2]
+    await run_scripted_meter(program_directory, nodes, tmp_path)
+    (tmp_path / "payload.bin").write_bytes(b"")
+    await run_scripted_meter(program_directory, nodes, tmp_path)
+    assert nodes.requests[-1].headers.get("fedpace-failure") == "storage"
+
+
+@pytest.mark.parametrize("role", ["parameter", "statistic"])
+def test_meter_without_a_layout_trains_a_model_of_two_tensors(
+    program_directory, start_cluster, tmp_path, role
+):
+    schema = ModelSchema((TensorSpec("first", (48,)), TensorSpec("second", (48,), role)))
+    connection = start_cluster(model=(schema, np.zeros(96, np.float32))).connection
+    command = [program_directory / "meter", connection.model_name, "m", "auto", "1"]
+    command.append(connection.urls[0].removeprefix("http://"))
+    environment = os.environ | {"FEDPACE_TOKEN": connection.get_device_token("m")}
+    output = subprocess.check_output(command, cwd=tmp_path, env=environment, timeout=120)
+    assert b"upload_length=384" in output
+
+
+def test_payload_without_a_checksum_is_compared_with_the_previous_call(run_call):
+    script = format_response(502, "") + DISCONNECT + format_vector("pending")
+    result = run_call("changed", script)
+    assert (result["result"], result["reason"]) == ("refused", "corrupt_payload")
+    assert result["requests"].count(b"PUT ") == 1
+
+
+@pytest.mark.parametrize("host_count", [3, 4, 5])
+def test_devices_of_a_dead_host_spread_out_and_visit_every_host(run_call, monkeypatch, host_count):
+    monkeypatch.setenv("HOST_COUNT", str(host_count))
+    second_hosts = set()
+    for number in range(0, host_count * (host_count - 1), host_count):  # Each starts at node1.
+        monkeypatch.setenv("RANDOM_NUMBER", str(number))
+        requests = run_call("check-in", b"", attempt_count=host_count)["requests"]
+        hosts = re.findall(rb"host: node(.)", requests)
+        assert (hosts[0], len(set(hosts))) == (b"1", host_count)
+        second_hosts.add(hosts[1])
+    assert len(second_hosts) == {3: 2, 4: 2, 5: 4}[host_count]
+
+
+def test_ranges_count_towards_the_data_cap(run_call, monkeypatch):
+    monkeypatch.setenv("CHUNK_BYTES", "14")
+    fields = {"retry_interval_seconds": 9, "inference_interval_seconds": 28}
+    offer = format_vector("train", digest=DIGEST, length=28, **fields)
+    first_range = format_response(206, PAYLOAD[:14], "Content-Range: bytes 0-13/28")
+    download, upload = first_range + format_range(14), CONTINUE + format_progress(14)
+    script = DISCONNECT.join([offer, download, upload + format_vector("pending")])
+    result = run_call("cycle", script, piece_bytes=1)
+    assert result["result"] == "ok"
+    assert re.findall(rb"downloaded-bytes: (\d+)", result["requests"])[-1] == b"2428"
+    assert result["inference_interval"] == pytest.approx(1000 * (28 + 1200), abs=1)
+
+
 def test_download_bypasses_caches_after_corrupt_bytes(run_call):
     script = format_response(200, bytes(len(PAYLOAD))) + DISCONNECT + format_range(0)
     requests = run_call("download", script, attempt_count=2)["requests"].split(b"GET ")[1:]
@@ -490,6 +549,7 @@ def test_check_in_sends_the_highest_version(run_call, installed_version, expecte
     [
         ({"configuration": {"steps": 2**24, "other": 3, "rate": 1e-30}}, [1e-30, 2**24, 1]),
         ({"configuration": {"version": -2, "rate": {"steps": 9}, "steps": None}}, [0.5, 4, -2]),
+        ({"configuration": {"steps": 16777215.0, "version": 9999999.0}}, [0.5, 16777215, 9999999]),
         ({"other": {"rate": 9}}, [0.5, 4, 1]),
     ],
 )
@@ -681,6 +741,18 @@ def run_meter(program_directory, directory, connection, meter_index, update_coun
     return device_id, output
 
 
+def train_like_meter(device_id, base):
+    """Return the change that 64 samples make in host/meter.c."""
+    indexes = np.arange(len(base.weights), dtype=np.uint32)
+    weights = base.weights.astype(np.float64)
+    for sample_index in range(64):
+        noise = indexes << 8 | sample_index
+        for byte in device_id.encode():
+            noise = (noise ^ byte) * np.uint32(2654435761)
+        weights += 0.0125 * (indexes % 48 / 48 + ((noise >> 16) / 65536 - 0.5) / 10 - weights)
+    return weights - base.weights
+
+
 def test_meters_train_on_a_cluster_through_drops_and_reboots(
     program_directory, start_cluster, tmp_path
 ):
@@ -700,18 +772,25 @@ def test_meters_train_on_a_cluster_through_drops_and_reboots(
         cluster.kill_node("node1")
         wait_until(lambda: observer.check_in().version >= 6)
         cluster.start_node("node1")
-        for device_id, output in (future.result() for future in futures):
+        expected_weights, tolerance = np.zeros(50_000), 1e-4
+        results = [future.result() for future in futures]
+        for (device_id, output), rounding in zip(results, (0, 2**-11, 1 / 254), strict=True):
             base_versions = set(map(int, re.findall(r"acknowledged base_version=(\d+)", output)))
             assert len(base_versions) == update_count, output
             with open_device(connection, device_id) as client:
                 for version in base_versions:
                     wait_until(lambda v=version: client.get_receipt(v).status == "applied")
+                    delta = train_like_meter(
+                        device_id, client.download_version(version, "training")
+                    )
+                    weight = client.get_receipt(version).weight
+                    expected_weights += weight * delta
+                    tolerance += weight * rounding * np.abs(delta).max()
         weights = observer.download_model(observer.check_in()).weights
 
-    profile = np.arange(50_000) % 48 / 48
-    initial_loss, final_loss = np.mean(profile**2), np.mean((weights - profile) ** 2)
-    print(f"{initial_loss=} {final_loss=}")
-    assert final_loss < initial_loss / 20
+    # The loss depends on the order of the uploads, so the weights are derived from that order.
+    assert np.abs(expected_weights).max() > 0.5
+    assert (np.abs(weights - expected_weights) <= tolerance).all()
     cluster.wait_until_ready()
     report = run_json("verify", cluster.directory)
     assert report["update_count"] == 3 * update_count

@@ -20,12 +20,13 @@ from tests.client.test_features import (
     DOWNLOAD,
     SCHEMA,
     VALIDATION_FIELDS,
+    ZERO_RECEIPT,
     format_check_in,
     format_refusal,
     get_paths,
     keep_weights,
 )
-from tests.support.protocol_vectors import format_response
+from tests.support.protocol_vectors import PAYLOAD, format_progress, format_range, format_response
 
 FORBIDDEN = format_refusal(403, "forbidden")  # It ends the runner.
 
@@ -258,3 +259,14 @@ async def test_transfer_without_an_end_does_not_hide_a_rollback(
     nodes.responses = Responses()
     await run_script(install=install)
     assert versions == [1, 2]
+
+
+async def test_ranges_count_towards_the_data_cap(nodes, create_client):
+    first_range = format_response(206, PAYLOAD[:14], "Content-Range: bytes 0-13/28")
+    client = create_client(
+        *(format_check_in(), first_range, format_range(14), format_progress(14), ZERO_RECEIPT),
+        chunk_bytes=14,
+    )
+    model = await client.download_model(await client.check_in())
+    await client.upload_update(model, np.zeros(7), sample_count=1)
+    assert nodes.get_headers("fedpace-downloaded-bytes")[-1] == str(28 + 2 * 1200)

@@ -6,11 +6,13 @@ import hashlib
 import http.server
 import re
 import socket
+import ssl
 import subprocess
 import threading
 
 import pytest
 
+from fedpace.deployment.certificates import create_authority
 from fedpace.deployment.ports import find_free_ports
 from fedpace.ledger.records import CredentialsRecord
 from fedpace.protocol.tokens import Role, format_subject
@@ -29,7 +31,7 @@ from tests.support.waiting import wait_until
 pytestmark = pytest.mark.external
 
 
-def write_configuration(directory, node_url, port):
+def write_configuration(directory, node_url, port, tls_files=None):
     example = (REPOSITORY_DIRECTORY / "deploy" / "nginx.conf").read_text()
     address = node_url.removeprefix("http://")
     for pattern, replacement in {
@@ -37,8 +39,11 @@ def write_configuration(directory, node_url, port):
         r"\w\.example:8700": f"{address} down",
         r"\w\.example:8800": address,
         r"/v1/models/second/": "/v1/models/default/",
-        r"listen 443 ssl;": f"listen 127.0.0.1:{port};",
-        r"ssl_certificate.*": "",
+        r"listen 443 ssl;": f"listen 127.0.0.1:{port}{' ssl' if tls_files else ''};",
+        r"ssl_certificate .*": f"ssl_certificate {tls_files.certificate_path};"
+        if tls_files
+        else "",
+        r"ssl_certificate_key.*": f"ssl_certificate_key {tls_files.key_path};" if tls_files else "",
         r"/var/lib/nginx/fedpace": f"{directory}/cache",
     }.items():
         example, count = re.subn(pattern, replacement, example)
@@ -62,10 +67,10 @@ def connection(start_module_cluster, tmp_path_factory):
 
 
 @contextlib.contextmanager
-def run_nginx(connection, directory):
+def run_nginx(connection, directory, tls_files=None):
     """Yield a connection in which the node is "node1", and nginx is "proxy"."""
     (port,) = find_free_ports(1)
-    path = write_configuration(directory, connection.urls[0], port)
+    path = write_configuration(directory, connection.urls[0], port, tls_files)
 
     def is_listening():
         with socket.socket() as stream:
@@ -203,3 +208,14 @@ def test_failures_on_every_node_exclude_none_for_the_next_request(tmp_path):
                 assert device.send_request("schema").status == 204
         finally:
             node.shutdown()
+
+
+def test_session_outlasts_the_longest_check_in_interval(connection, tmp_path):
+    files = create_authority().issue_node_files(tmp_path, "proxy", [])
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    context.maximum_version = ssl.TLSVersion.TLSv1_2  # Its ticket comes with the handshake.
+    with run_nginx(connection, tmp_path, files) as proxied:
+        address = "127.0.0.1", int(proxied.node_urls["proxy"].rpartition(":")[2])
+        with context.wrap_socket(socket.create_connection(address)) as stream:
+            assert stream.session.ticket_lifetime_hint == 7200

@@ -293,3 +293,21 @@ def test_events_name_a_readmission_and_omit_an_unchanged_pause(start_cluster):
     output = run_fedpace("events", directory, "--json").stdout
     assert (output.count("were revoked: 1"), output.count("were readmitted: 1")) == (1, 1)
     assert "resumed" not in output
+
+
+def test_node_without_a_quorum_does_not_confirm_that_a_device_is_revoked(start_cluster):
+    """It cannot know whether the other nodes have readmitted the device."""
+    cluster = start_cluster(node_count=3)
+    device = RawDevice(cluster.connection, "a")
+    device.token = cluster.connection.gateway_token
+    base = device.check_in()
+    run_fedpace("revoke", cluster.directory, "a", "--yes")
+    requests = [
+        lambda: device.send_request("check-in/a"),
+        lambda: device.upload_payload(base, create_payload()),
+        lambda: device.send_request("validations/1/a", {}, "PUT", b""),
+    ]
+    assert [send_request().status for send_request in requests] == [403] * 3
+    for name in ("node2", "node3"):
+        cluster.kill_node(name)
+    assert [send_request().status for send_request in requests] == [503] * 3

@@ -11,6 +11,15 @@
 #define VALIDATION_DAY_COUNT 8 /* The first days. They are never trained on. */
 #define INITIAL_PAUSE_MILLISECONDS 1000
 #define MAX_PAUSE_MILLISECONDS 3600000
+#define MAX_RETRY_PAUSE_MILLISECONDS 30000
+/* A download or a report is abandoned after this much waiting without progress. */
+#define REQUEST_TIMEOUT_MILLISECONDS 600000
+/* The time between check-ins while an upload fails. It doubles. */
+#define INITIAL_POLL_MILLISECONDS 30000
+#define MAX_POLL_MILLISECONDS 600000
+/* An upload is abandoned once this many of those check-ins have offered a job. The coordinator is
+ * then neither unreachable nor paused, and may never take that update. */
+#define MAX_IGNORED_JOB_COUNT 8
 
 /* A PyTorch nn.Sequential of Linear and LeakyReLU modules, in the order of a safetensors file. */
 #define DECLARE_TENSORS(name, input_count, output_count)              \
@@ -78,20 +87,33 @@ static void log_failure(fedpace_status status) {
     log_event(client.refusal.reason[0] ? client.refusal.reason : "failed", status);
 }
 
-/* Sleeps and returns true if the call that returned `status` should be repeated. */
-static bool wait_for_retry(fedpace_status status) {
+static uint32_t limit_duration(uint64_t milliseconds, uint32_t maximum) {
+    return milliseconds < maximum ? (uint32_t)milliseconds : maximum;
+}
+
+/* Sleeps and returns true if the call that returned `status` can be repeated. The pause grows with
+ * *waited_milliseconds, to which it is added. */
+static bool wait_for_retry(fedpace_status status, uint64_t *waited_milliseconds) {
     if (status != FEDPACE_UNAVAILABLE) return false;
     log_failure(status);
-    sleep_milliseconds(NULL, client.refusal.retry_after_milliseconds);
+    const uint32_t pause = limit_duration(*waited_milliseconds / 2, MAX_RETRY_PAUSE_MILLISECONDS);
+    uint32_t delay = client.refusal.retry_after_milliseconds;
+    if (delay < MAX_RETRY_PAUSE_MILLISECONDS) delay += pause; /* The sum keeps the jitter. */
+    sleep_milliseconds(NULL, delay);
+    *waited_milliseconds += delay + 1;
     return true;
 }
 
+/* The weights may be lost, and only a check-in tells of the rollback that replaces them. */
 static fedpace_status download_model(const fedpace_model *model) {
-    uint32_t offset = 0;
+    uint32_t offset = 0, highest_offset = 0;
+    uint64_t waited_milliseconds = 0;
     fedpace_status status;
     do {
         status = fedpace_download(&client, model, &spare_flash, &offset);
-    } while (wait_for_retry(status));
+        if (offset > highest_offset) highest_offset = offset, waited_milliseconds = 0;
+    } while (waited_milliseconds < REQUEST_TIMEOUT_MILLISECONDS &&
+             wait_for_retry(status, &waited_milliseconds));
     return status;
 }
 
@@ -150,6 +172,7 @@ static fedpace_status run_validation(const fedpace_offer *offer) {
     fedpace_report report = {.trial = offer->validation_trial,
                              .sample_count = VALIDATION_DAY_COUNT};
     bool is_recorded;
+    uint64_t waited_milliseconds = 0;
     memset(metrics, 0, sizeof metrics);
     fedpace_status status =
         score_model(&served.model, &served_flash, &report.served_loss, &metrics[0].normal_scores);
@@ -160,13 +183,14 @@ static fedpace_status run_validation(const fedpace_offer *offer) {
     if (status != FEDPACE_OK) return status;
     do {
         status = fedpace_report_metrics(&client, &report, &metrics[0], &metrics[1], &is_recorded);
-    } while (wait_for_retry(status));
+    } while (waited_milliseconds < REQUEST_TIMEOUT_MILLISECONDS &&
+             wait_for_retry(status, &waited_milliseconds));
     if (status == FEDPACE_OK) log_event("validated", is_recorded);
     return status;
 }
 
-static fedpace_status train_model(const fedpace_offer *offer, uint32_t check_in_milliseconds,
-                                  fedpace_update *update) {
+static fedpace_status train_model(const fedpace_offer *offer, fedpace_update *update) {
+    const uint32_t start_milliseconds = get_milliseconds();
     const float(*days)[READING_COUNT] = device->readings + VALIDATION_DAY_COUNT;
     const uint32_t day_count = device->day_count - VALIDATION_DAY_COUNT;
     fedpace_status status = load_model(&offer->training, &spare_flash);
@@ -177,7 +201,7 @@ static fedpace_status train_model(const fedpace_offer *offer, uint32_t check_in_
         const float *day = days[update->sample_count++];
         status = fedpace_train_sample(&trainer, day, day, offer->configuration[0]);
         if (update->sample_count >= offer->minimum_sample_count &&
-            get_milliseconds() - check_in_milliseconds >= offer->deadline_milliseconds) {
+            get_milliseconds() - start_milliseconds >= offer->deadline_milliseconds) {
             break;
         }
     }
@@ -186,16 +210,64 @@ static fedpace_status train_model(const fedpace_offer *offer, uint32_t check_in_
     return fedpace_write_trained_update(&trainer, &payload_flash, update);
 }
 
-static fedpace_status run_job(const fedpace_offer *offer, uint32_t check_in_milliseconds) {
-    fedpace_update update = {.base = offer->training, .encoding = offer->upload_encoding};
-    fedpace_receipt receipt;
-    fedpace_status status = download_model(&offer->training);
-    if (status == FEDPACE_OK) status = train_model(offer, check_in_milliseconds, &update);
-    if (status != FEDPACE_OK) return status;
-    status = fedpace_upload(&client, &update, &payload_flash, false, &receipt);
-    while (wait_for_retry(status)) {
-        status = fedpace_upload(&client, &update, &payload_flash, true, &receipt);
+static fedpace_failure classify_failure(fedpace_status status) {
+    if (status == FEDPACE_STORAGE_ERROR) return FEDPACE_FAILURE_STORAGE;
+    if (status == FEDPACE_INVALID_ARGUMENT) return FEDPACE_FAILURE_OTHER;
+    const bool has_diverged = !strcmp(client.refusal.reason, "non_finite") ||
+                              !strcmp(client.refusal.reason, "norm_too_large");
+    return has_diverged ? FEDPACE_FAILURE_DIVERGED : FEDPACE_NO_FAILURE;
+}
+
+static void report_status(fedpace_status status) {
+    log_failure(status);
+    fedpace_report_failure(&client, classify_failure(status), NULL);
+}
+
+/* Installs and validates. A failed validation does not stop the cycle. */
+static fedpace_status handle_served_model(const fedpace_offer *offer) {
+    const fedpace_status status = install_model(offer);
+    if (status != FEDPACE_OK || !offer->should_validate) return status;
+    const fedpace_status validation_status = run_validation(offer);
+    if (validation_status != FEDPACE_OK) report_status(validation_status);
+    if (validation_status == FEDPACE_UNAVAILABLE) {
+        sleep_milliseconds(NULL, client.refusal.retry_after_milliseconds);
     }
+    return status;
+}
+
+/* Checks in once. Returns whether the coordinator has offered a job. */
+static bool poll_served_model(void) {
+    static fedpace_offer offer; /* The caller's stack already holds one. */
+    if (fedpace_check_in(&client, &offer) != FEDPACE_OK) return false;
+    const fedpace_status status = handle_served_model(&offer);
+    if (status != FEDPACE_OK) report_status(status);
+    return offer.should_train;
+}
+
+/* The update is kept through an outage or a pause of any length, which must not hide a rollback. */
+static fedpace_status upload_update(const fedpace_update *update) {
+    fedpace_receipt receipt;
+    uint64_t waited_milliseconds = 0, polled_milliseconds = 0;
+    uint32_t poll_milliseconds = INITIAL_POLL_MILLISECONDS, ignored_job_count = 0;
+    fedpace_status status = fedpace_upload(&client, update, &payload_flash, false, &receipt);
+    while (ignored_job_count < MAX_IGNORED_JOB_COUNT &&
+           wait_for_retry(status, &waited_milliseconds)) {
+        const uint64_t age = waited_milliseconds - polled_milliseconds;
+        if (age >= poll_milliseconds && age >= client.retry_interval_milliseconds) {
+            ignored_job_count += poll_served_model();
+            polled_milliseconds = waited_milliseconds;
+            poll_milliseconds = limit_duration(2 * poll_milliseconds, MAX_POLL_MILLISECONDS);
+        }
+        status = fedpace_upload(&client, update, &payload_flash, true, &receipt);
+    }
+    return status;
+}
+
+static fedpace_status run_job(const fedpace_offer *offer) {
+    fedpace_update update = {.base = offer->training, .encoding = offer->upload_encoding};
+    fedpace_status status = download_model(&offer->training);
+    if (status == FEDPACE_OK) status = train_model(offer, &update);
+    if (status == FEDPACE_OK) status = upload_update(&update);
     if (status != FEDPACE_OK) return status;
     log_memory_usage();
     log_event("acknowledged", (uint32_t)update.base.version);
@@ -204,26 +276,16 @@ static fedpace_status run_job(const fedpace_offer *offer, uint32_t check_in_mill
 
 static fedpace_status run_cycle(void) {
     fedpace_offer offer;
+    uint64_t waited_milliseconds = 0;
     fedpace_status status;
     do {
         status = fedpace_check_in(&client, &offer);
-    } while (wait_for_retry(status));
+    } while (wait_for_retry(status, &waited_milliseconds));
+    if (status == FEDPACE_OK) status = handle_served_model(&offer);
     if (status != FEDPACE_OK) return status;
-    const uint32_t check_in_milliseconds = get_milliseconds();
-    status = install_model(&offer);
-    if (status == FEDPACE_OK && offer.should_validate) status = run_validation(&offer);
-    if (status != FEDPACE_OK) return status;
-    if (offer.should_train) return run_job(&offer, check_in_milliseconds);
+    if (offer.should_train) return run_job(&offer);
     sleep_milliseconds(NULL, offer.retry_after_milliseconds);
     return status;
-}
-
-static fedpace_failure classify_failure(fedpace_status status) {
-    if (status == FEDPACE_STORAGE_ERROR) return FEDPACE_FAILURE_STORAGE;
-    if (status == FEDPACE_INVALID_ARGUMENT) return FEDPACE_FAILURE_OTHER;
-    const bool has_diverged = !strcmp(client.refusal.reason, "non_finite") ||
-                              !strcmp(client.refusal.reason, "norm_too_large");
-    return has_diverged ? FEDPACE_FAILURE_DIVERGED : FEDPACE_NO_FAILURE;
 }
 
 void run_meter(const device_record *record) {
@@ -273,9 +335,9 @@ void run_meter(const device_record *record) {
             pause_milliseconds = INITIAL_PAUSE_MILLISECONDS;
             continue;
         }
-        log_failure(status);
-        fedpace_report_failure(&client, classify_failure(status), NULL);
-        sleep_milliseconds(NULL, pause_milliseconds);
+        report_status(status);
+        const uint32_t delay = client.refusal.retry_after_milliseconds;
+        sleep_milliseconds(NULL, delay > pause_milliseconds ? delay : pause_milliseconds);
         if (pause_milliseconds < MAX_PAUSE_MILLISECONDS / 2) pause_milliseconds *= 2;
     }
 }

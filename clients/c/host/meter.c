@@ -1,4 +1,4 @@
-/* Example firmware, run as a host process: it survives a kill or lost connection at any point.
+/* Example firmware, run as a host process: it survives a kill, power loss or lost connection.
  *
  * The model is one tensor: a load profile with one expected reading per interval. Files in the
  * working directory represent flash. Each final answer is printed as one line.
@@ -17,6 +17,11 @@
 #define MILLISECONDS_PER_SAMPLE 5000 /* The speed of the meter's processor. */
 #define INITIAL_PAUSE_MILLISECONDS 1000
 #define MAX_PAUSE_MILLISECONDS 3600000
+/* The weights may be lost, so a download ends after this many failed calls without progress. */
+#define MAX_FAILED_DOWNLOAD_COUNT 3
+/* A failed upload is followed by a check-in. It ends once this many of them have offered a job: the
+ * coordinator is then neither unreachable nor paused, and may never take that update. */
+#define MAX_IGNORED_JOB_COUNT 16
 
 static const fedpace_job_option JOB_OPTIONS[] = {{"learning_rate", 0.0125f}};
 
@@ -26,11 +31,14 @@ typedef enum { PHASE_CHECK_IN, PHASE_DOWNLOAD, PHASE_UPLOAD } meter_phase;
 static struct {
     meter_phase phase;
     uint32_t download_offset;
+    uint32_t failure_count; /* Towards the phase's limit. */
     uint32_t acknowledged_count;
     float learning_rate;
+    bool needs_float32; /* The model has several tensors, on which other encodings can depend. */
     fedpace_update update;
 } state;
 
+static fedpace_config config;
 static fedpace_client client;
 static uint32_t pause_milliseconds = INITIAL_PAUSE_MILLISECONDS;
 static bool should_resume = true; /* Whether the stored payload may have been sent before. */
@@ -65,13 +73,25 @@ static float get_reading(uint32_t interval_index, uint32_t sample_index) {
            ((float)(noise >> 16) / 65536 - 0.5f) / 10;
 }
 
-static float read_weight(const fedpace_model *model, const fedpace_storage *file, uint32_t index) {
+static fedpace_status load_weight(const fedpace_model *model, const fedpace_storage *file,
+                                  uint32_t index, float *weight) {
     const fedpace_tensor tensor = {.value_count = model->length / 4, .is_parameter = true};
     const fedpace_layout layout = {&tensor, 1};
+    return fedpace_read_weights(&layout, model, file, index, weight, 1);
+}
+
+static float read_weight(const fedpace_model *model, const fedpace_storage *file, uint32_t index) {
     float weight;
-    require_success(fedpace_read_weights(&layout, model, file, index, &weight, 1) == FEDPACE_OK,
-                    "reading weights");
+    require_success(load_weight(model, file, index, &weight) == FEDPACE_OK, "reading weights");
     return weight;
+}
+
+/* Returns FEDPACE_INVALID_ARGUMENT if the downloaded form is not that of one tensor. */
+static fedpace_status check_layout(const fedpace_model *model, const fedpace_storage *file) {
+    float weight;
+    const fedpace_status status = load_weight(model, file, 0, &weight);
+    state.needs_float32 |= status == FEDPACE_INVALID_ARGUMENT;
+    return status;
 }
 
 /* Returns the mean squared error on `count` samples from `first_sample` on. */
@@ -101,19 +121,23 @@ static float train_weight(void *context, uint32_t index) {
     return weight - base;
 }
 
-static void train_model(fedpace_update *update) {
+/* The payload is durable before the state refers to it. */
+static fedpace_status train_model(fedpace_update *update) {
     const fedpace_tensor tensor = {.value_count = update->base.length / 4, .is_parameter = true};
     const fedpace_layout layout = {&tensor, 1};
     update->training_loss = compute_loss(&update->base, &weights_file, 0, 1);
     update->has_training_loss = isfinite(update->training_loss);
-    require_success(fedpace_write_update(&layout, train_weight, update, &payload_file, update) ==
-                        FEDPACE_OK,
-                    "writing the payload");
+    const fedpace_status status =
+        fedpace_write_update(&layout, train_weight, update, &payload_file, update);
+    return status != FEDPACE_OK || sync_file_storage(&payload_file) ? status : FEDPACE_STORAGE_ERROR;
 }
 
 static bool score_model(const fedpace_model *model, float *loss) {
     uint32_t offset = 0;
-    if (fedpace_download(&client, model, &validation_file, &offset) != FEDPACE_OK) return false;
+    if (fedpace_download(&client, model, &validation_file, &offset) != FEDPACE_OK ||
+        check_layout(model, &validation_file) != FEDPACE_OK) {
+        return false;
+    }
     *loss = compute_loss(model, &validation_file, USUAL_SAMPLE_COUNT, VALIDATION_SAMPLE_COUNT);
     return true;
 }
@@ -139,6 +163,10 @@ static uint32_t plan_sample_count(const fedpace_offer *offer) {
 /* `encoding` applies unless the firmware follows the coordinator's recommendation. */
 static fedpace_status run_check_in(fedpace_encoding encoding) {
     fedpace_offer offer;
+    if (state.needs_float32) {
+        config.features &= ~FEDPACE_FEATURE_COMPACT;
+        encoding = FEDPACE_FLOAT32;
+    }
     const fedpace_status status = fedpace_check_in(&client, &offer);
     if (status != FEDPACE_OK) return status;
     if (offer.should_validate) run_validation(&offer);
@@ -151,7 +179,7 @@ static fedpace_status run_check_in(fedpace_encoding encoding) {
             .encoding = client.config->features ? offer.upload_encoding : encoding,
         };
         state.learning_rate = offer.configuration[0];
-        state.download_offset = 0;
+        state.download_offset = state.failure_count = 0;
         state.phase = PHASE_DOWNLOAD;
     } else {
         client.platform->sleep(client.platform->context, offer.retry_after_milliseconds);
@@ -161,11 +189,15 @@ static fedpace_status run_check_in(fedpace_encoding encoding) {
 
 static fedpace_status run_download(void) {
     const fedpace_storage storage = {weights_file.context, weights_file.read, write_weights};
-    uint32_t offset = state.download_offset;
-    const fedpace_status status = fedpace_download(&client, &state.update.base, &storage, &offset);
+    const uint32_t first_offset = state.download_offset;
+    uint32_t offset = first_offset;
+    fedpace_status status = fedpace_download(&client, &state.update.base, &storage, &offset);
     state.download_offset = offset;
+    state.failure_count = offset > first_offset ? 0 : state.failure_count + 1;
+    if (status == FEDPACE_OK) status = check_layout(&state.update.base, &weights_file);
+    if (status == FEDPACE_OK) status = train_model(&state.update);
     if (status != FEDPACE_OK) return status;
-    train_model(&state.update);
+    state.failure_count = 0;
     should_resume = false;
     state.phase = PHASE_UPLOAD;
     return status;
@@ -187,22 +219,51 @@ static fedpace_status run_upload(void) {
     return status;
 }
 
-/* The fleet has moved on, or training has diverged. Other refusals need an operator. */
-static bool is_obsolete(const fedpace_refusal *refusal) {
-    return refusal->should_check_in || !strcmp(refusal->reason, "non_finite") ||
-           !strcmp(refusal->reason, "norm_too_large");
-}
-
 /* The pause doubles until an update is acknowledged, because each job downloads a model. */
-static void discard_job(void) {
-    printf("refused reason=%s\n", client.refusal.reason);
-    if (!client.refusal.should_check_in) {
-        fedpace_report_failure(&client, FEDPACE_FAILURE_DIVERGED, NULL);
-    }
+static void discard_job(const char *reason, fedpace_failure failure) {
+    printf("refused reason=%s\n", reason);
+    fedpace_report_failure(&client, failure, NULL);
     state.phase = PHASE_CHECK_IN;
     save_state();
     client.platform->sleep(client.platform->context, pause_milliseconds);
     if (pause_milliseconds < MAX_PAUSE_MILLISECONDS / 2) pause_milliseconds *= 2;
+}
+
+static void handle_refusal(void) {
+    const char *reason = client.refusal.reason;
+    if (client.refusal.should_check_in) { /* The fleet has moved on. */
+        discard_job(reason, FEDPACE_NO_FAILURE);
+    } else if (!strcmp(reason, "non_finite") || !strcmp(reason, "norm_too_large")) {
+        discard_job(reason, FEDPACE_FAILURE_DIVERGED);
+    } else if (!strcmp(reason, "wrong_length") && state.update.encoding != FEDPACE_FLOAT32) {
+        state.needs_float32 = true;
+        discard_job(reason, FEDPACE_NO_FAILURE);
+    } else { /* An operator must act. Only a new token can make the same request valid. */
+        const unsigned http_status = client.refusal.http_status;
+        if (http_status != 401 && http_status != 403) state.phase = PHASE_CHECK_IN;
+        save_state();
+        require_success(false, "a request");
+    }
+}
+
+static void handle_outage(void) {
+    const fedpace_platform *platform = client.platform;
+    const uint32_t delay = client.refusal.retry_after_milliseconds;
+    save_state();
+    platform->sleep(platform->context, delay);
+    /* Under a data cap, check-ins keep their interval, to which the retries' delay grows. */
+    const bool is_due = delay >= client.retry_interval_milliseconds ||
+                        client.retry_interval_milliseconds == FEDPACE_UNKNOWN_INTERVAL;
+    fedpace_offer offer;
+    if (state.phase == PHASE_UPLOAD && is_due && fedpace_check_in(&client, &offer) == FEDPACE_OK) {
+        if (offer.should_validate) run_validation(&offer);
+        state.failure_count += offer.should_train;
+    }
+    if (state.phase == PHASE_CHECK_IN) return;
+    if (state.failure_count >=
+        (state.phase == PHASE_UPLOAD ? MAX_IGNORED_JOB_COUNT : MAX_FAILED_DOWNLOAD_COUNT)) {
+        discard_job("unavailable", FEDPACE_NO_FAILURE);
+    }
 }
 
 int main(int argument_count, char **arguments) {
@@ -231,7 +292,7 @@ int main(int argument_count, char **arguments) {
     snprintf(description, sizeof description, "weights parameter [%" PRIu32 "]", value_count);
     const fedpace_tensor tensor = {value_count, true, description};
     const fedpace_layout layout = {&tensor, 1};
-    const fedpace_config config = {
+    config = (fedpace_config){
         .hosts = (const char *const *)arguments + 5,
         .host_count = (uint32_t)argument_count - 5,
         .model_name = arguments[1],
@@ -265,13 +326,16 @@ int main(int argument_count, char **arguments) {
                                       : state.phase == PHASE_DOWNLOAD ? run_download()
                                                                       : run_upload();
         if (status == FEDPACE_UNAVAILABLE) {
-            platform.sleep(platform.context, client.refusal.retry_after_milliseconds);
-        } else if (status == FEDPACE_REFUSED && is_obsolete(&client.refusal)) {
-            discard_job();
-        } else {
-            require_success(status == FEDPACE_OK, "a request");
+            handle_outage();
+        } else if (status == FEDPACE_REFUSED) {
+            handle_refusal();
+        } else if (status == FEDPACE_STORAGE_ERROR) { /* A file lacks what the state refers to. */
+            discard_job("storage", FEDPACE_FAILURE_STORAGE);
+        } else if (status != FEDPACE_OK) {
+            discard_job("unusable_job", FEDPACE_FAILURE_OTHER);
         }
         save_state();
+        require_success(sync_file_storage(&state_file), "writing the state");
     }
     return EXIT_SUCCESS;
 }

@@ -186,6 +186,10 @@ static bool write_file(void *context, uint32_t offset, const uint8_t *data, size
     return pwrite((int)(intptr_t)context, data, length, offset) == (ssize_t)length;
 }
 
+bool sync_file_storage(const fedpace_storage *storage) {
+    return fsync((int)(intptr_t)storage->context) == 0;
+}
+
 fedpace_storage open_file_storage(const char *path) {
     const int descriptor = open(path, O_RDWR | O_CREAT, 0600);
     if (descriptor < 0) {

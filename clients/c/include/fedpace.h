@@ -191,8 +191,9 @@ typedef struct {
     float training_loss; /* Of the base weights on the device's data, before training. */
     bool has_training_loss;
     float work_fraction; /* The part of the usual job done before the deadline. 0 means 1. */
-    /* Set by fedpace_write_update(); 0: unknown. If the stored payload no longer has it,
-     * fedpace_upload() returns FEDPACE_REFUSED with the reason "corrupt_payload". */
+    /* Set by fedpace_write_update(), or else from fedpace_update_checksum(). If the stored payload
+     * no longer has it, fedpace_upload() returns FEDPACE_REFUSED with the reason "corrupt_payload".
+     * 0: unknown, so a resumed upload compares with the previous call since the last reboot. */
     uint32_t checksum;
 } fedpace_update;
 
@@ -271,6 +272,7 @@ typedef struct {
     uint64_t failed_version;    /* Of FEDPACE_FAILURE_INFERENCE, plus 1. 0: unknown. */
     uint32_t downloaded_bytes; /* Since the last acknowledged upload. */
     uint32_t host_index;
+    uint32_t host_step; /* From a failed host to the next. */
     uint32_t failure_count;
     /* Failed attempts since the latest answer or progress. Check-ins can succeed alone. */
     uint32_t check_in_failure_count;
@@ -278,6 +280,10 @@ typedef struct {
     /* The highest offset of the transfer since the latest answer, and its digest's first bytes. */
     uint32_t transfer_offset;
     uint32_t transfer_key;
+    /* Of the last upload, if it was FEDPACE_UNAVAILABLE: a hash of its base version, and its
+     * payload's checksum. */
+    uint32_t upload_key;
+    uint32_t upload_checksum;
     size_t buffer_start;
     size_t buffer_end;
     /* The inference downloads after which a rollback has reached the firmware. */
@@ -320,7 +326,8 @@ fedpace_status fedpace_download(fedpace_client *client, const fedpace_model *mod
 /* Uploads the payload in `storage`. FEDPACE_OK means that the update is durable.
  *
  * Set `should_resume` if an earlier call may have sent this payload, as after a reboot: the call
- * then asks which bytes the coordinator holds. Either value is safe. storage->write may be NULL.
+ * then asks which bytes the coordinator holds. For a new payload of the same base version, pass
+ * false or set update->checksum. storage->write may be NULL.
  */
 fedpace_status fedpace_upload(fedpace_client *client, const fedpace_update *update,
                               const fedpace_storage *storage, bool should_resume,
@@ -357,6 +364,9 @@ fedpace_status fedpace_read_weights(const fedpace_layout *layout, const fedpace_
 fedpace_status fedpace_write_update(const fedpace_layout *layout, fedpace_delta_function get_delta,
                                     void *context, const fedpace_storage *storage,
                                     fedpace_update *update);
+
+/* Continues a CRC-32, which starts at 0. For firmware that writes its own payload. */
+uint32_t fedpace_update_checksum(uint32_t checksum, const uint8_t *data, size_t length);
 
 /* Conversions between values and payload bytes, on CPUs of either byte order. */
 float fedpace_decode_float32(const uint8_t bytes[4]);

@@ -198,6 +198,14 @@ static fedpace_status attempt_check_in(fedpace_client *client, fedpace_offer *of
     client->failed_version = client->failure_mask = 0;
     client->retry_interval_milliseconds = get_minimum(
         GET_MILLISECONDS(&message, RETRY_INTERVAL_SECONDS), FEDPACE_UNKNOWN_INTERVAL - 1);
+    if (client->retry_interval_milliseconds) { /* The data cap's interval allows for one request. */
+        const uint32_t length = fedpace_get_download_length(&offer->inference);
+        const float ratio =
+            (float)fedpace_compute_range_overhead(client, length) / (float)(length ? length : 1);
+        const float extra = ratio * (float)offer->inference_interval_milliseconds;
+        offer->inference_interval_milliseconds = add_saturating(
+            offer->inference_interval_milliseconds, extra < 4e9f ? (uint32_t)extra : UINT32_MAX);
+    }
     if (client->rollback_download_count || client->installed_versions[FEDPACE_INFERENCE] <
                                                message.integers[FIELD_MINIMUM_INFERENCE_VERSION]) {
         /* A download for a validation may pass through spare flash without being installed. */

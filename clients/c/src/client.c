@@ -37,6 +37,19 @@ static bool compute_schema_digest(fedpace_client *client, const fedpace_layout *
     return index > 0 && index == layout->tensor_count;
 }
 
+/* Returns a random step that visits every host, so that a dead node's devices spread out. */
+static uint32_t select_host_step(uint32_t host_count, uint32_t random) {
+    for (uint32_t step = host_count > 1 ? 1 + random % (host_count - 1) : 1;; step++) {
+        uint32_t divisor = host_count;
+        for (uint32_t remainder = step; remainder;) {
+            const uint32_t next = divisor % remainder;
+            divisor = remainder;
+            remainder = next;
+        }
+        if (divisor == 1) return step;
+    }
+}
+
 fedpace_status fedpace_initialize(fedpace_client *client, const fedpace_config *config,
                                   const fedpace_platform *platform) {
     if (!config->hosts || !config->host_count || !config->maximum_attempt_count ||
@@ -58,7 +71,9 @@ fedpace_status fedpace_initialize(fedpace_client *client, const fedpace_config *
     for (size_t index = 0; index < sizeof *client; index++) ((uint8_t *)client)[index] = 0;
     client->config = config;
     client->platform = platform;
-    client->host_index = platform->get_random(platform->context) % config->host_count;
+    const uint32_t random = platform->get_random(platform->context);
+    client->host_index = random % config->host_count;
+    client->host_step = select_host_step(config->host_count, random / config->host_count);
     client->retry_interval_milliseconds = FEDPACE_UNKNOWN_INTERVAL;
     if (config->layout && !compute_schema_digest(client, config->layout)) {
         return FEDPACE_INVALID_ARGUMENT;
@@ -103,7 +118,7 @@ static bool prepare_retry(fedpace_client *client, fedpace_status status, uint32_
         if (*delay < minimum) *delay = minimum > maximum ? minimum + jitter : minimum;
         const bool is_short_delay = *delay <= maximum;
         if (is_short_delay) *delay += get_minimum(jitter, maximum - *delay);
-        client->host_index = (client->host_index + 1) % config->host_count;
+        client->host_index = (client->host_index + client->host_step) % config->host_count;
         if (++client->failure_count < config->maximum_attempt_count && is_short_delay) {
             platform->sleep(platform->context, *delay);
             return true;
@@ -207,6 +222,12 @@ fedpace_status fedpace_read_json_response(fedpace_client *client, fedpace_messag
 uint32_t fedpace_get_range_end(const fedpace_client *client, uint32_t first, uint32_t length) {
     const uint32_t chunk_bytes = client->config->chunk_bytes;
     return chunk_bytes ? first + get_minimum(chunk_bytes, length - first) : length;
+}
+
+uint32_t fedpace_compute_range_overhead(const fedpace_client *client, uint32_t length) {
+    const uint32_t chunk_bytes = client->config->chunk_bytes;
+    const uint32_t count = chunk_bytes && length ? (length - 1) / chunk_bytes : 0;
+    return get_minimum(count, UINT32_MAX / RANGE_REQUEST_BYTES) * RANGE_REQUEST_BYTES;
 }
 
 void fedpace_write_range(fedpace_client *client, uint32_t first, uint32_t end) {

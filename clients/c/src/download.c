@@ -44,14 +44,16 @@ static fedpace_status download_range(fedpace_client *client, const fedpace_model
     /* A proxy may ignore Range and send the whole model; the bytes before `first` are skipped. */
     const uint64_t start = response.has_range ? response.range_start : 0;
     if (start > first) return FEDPACE_UNAVAILABLE;
+    if (first && client->config->chunk_bytes) {
+        client->downloaded_bytes = add_saturating(client->downloaded_bytes, RANGE_REQUEST_BYTES);
+    }
     for (uint32_t position = (uint32_t)start; position < length;) {
         const uint32_t limit = (position < first ? first : length) - position;
         const uint8_t *data;
         const size_t count =
             fedpace_read_body(client, &response, get_minimum(limit, FEDPACE_BUFFER_BYTES), &data);
         if (count == 0) break;
-        client->downloaded_bytes +=
-            get_minimum((uint32_t)count, UINT32_MAX - client->downloaded_bytes);
+        client->downloaded_bytes = add_saturating(client->downloaded_bytes, (uint32_t)count);
         if (position >= first) {
             if (!storage->write(storage->context, position, data, count)) {
                 return FEDPACE_STORAGE_ERROR;

@@ -8,6 +8,13 @@ static inline uint32_t get_minimum(uint32_t left, uint32_t right) {
     return left < right ? left : right;
 }
 
+static inline uint32_t add_saturating(uint32_t left, uint32_t right) {
+    return left + get_minimum(right, UINT32_MAX - left);
+}
+
+/* The heads, TLS records and packets of a further request on an open connection. */
+#define RANGE_REQUEST_BYTES UINT32_C(1200)
+
 /* text.c */
 
 /* Returns the text after the lowercase `prefix`, which matches in either case, or NULL. */
@@ -161,14 +168,14 @@ void fedpace_copy_bytes(void *destination, const void *source, size_t length);
 bool fedpace_has_fields(const fedpace_message *message, uint32_t field_mask);
 bool fedpace_hash_storage(fedpace_client *client, const fedpace_storage *storage, uint32_t length,
                           uint8_t digest[FEDPACE_DIGEST_BYTES], uint32_t *checksum /* Or NULL. */);
-/* Continues a CRC-32, which starts at 0. */
-uint32_t fedpace_update_checksum(uint32_t checksum, const uint8_t *data, size_t length);
 /* Reads the JSON body of a response whose head has been read, and classifies the response. */
 fedpace_status fedpace_read_json_body(fedpace_client *client, fedpace_response *response,
                                       fedpace_message *message);
 fedpace_status fedpace_read_json_response(fedpace_client *client, fedpace_message *message);
 /* Returns the exclusive end of the range from `first` in a transfer of `length` bytes. */
 uint32_t fedpace_get_range_end(const fedpace_client *client, uint32_t first, uint32_t length);
+/* Returns the bytes that config.chunk_bytes adds to a transfer of `length` bytes. */
+uint32_t fedpace_compute_range_overhead(const fedpace_client *client, uint32_t length);
 /* Writes "FIRST-LAST" for a non-empty range. */
 void fedpace_write_range(fedpace_client *client, uint32_t first, uint32_t end);
 

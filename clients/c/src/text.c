@@ -60,6 +60,8 @@ bool fedpace_parse_float(const char *text, float *value) {
         if (!text || magnitude > 400) return false;
         exponent += sign == '-' ? -(int)magnitude : (int)magnitude;
     }
+    /* The mantissa of 16777215.0 would otherwise be rounded. */
+    for (; exponent < 0 && mantissa % 10 == 0; exponent++) mantissa /= 10;
     *value = is_negative ? -(float)mantissa : (float)mantissa;
     for (; exponent > 0; exponent--) *value *= 10;
     for (; exponent < 0; exponent++) *value /= 10;

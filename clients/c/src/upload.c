@@ -27,6 +27,7 @@ typedef struct {
     const fedpace_storage *storage;
     uint8_t digest[FEDPACE_DIGEST_BYTES];
     uint32_t highest_offset;
+    uint32_t sent_bytes;   /* With RANGE_REQUEST_BYTES for each body. */
     bool is_first_request; /* No node can hold any bytes yet. */
     bool has_sent_body;    /* In the latest request. */
 } upload_state;
@@ -70,9 +71,12 @@ static uint32_t send_head(fedpace_client *client, const upload_state *state, uin
         fedpace_write_float(client, update->work_fraction);
     }
     /* Without the header, as after a reboot, the coordinator assumes one float32 download. */
-    if (client->downloaded_bytes) {
+    const uint64_t range_bytes = fedpace_compute_range_overhead(client, update->length);
+    if (client->downloaded_bytes || range_bytes) {
+        const uint64_t bytes =
+            client->downloaded_bytes ? client->downloaded_bytes : update->length + range_bytes;
         fedpace_write_text(client, "\r\nfedpace-downloaded-bytes: ");
-        fedpace_write_integer(client, client->downloaded_bytes);
+        fedpace_write_integer(client, bytes + range_bytes);
     }
     /* A node writes every ranged body to its spool, so a whole payload is sent as a plain PUT. */
     if (end - first < update->length) {
@@ -105,8 +109,10 @@ static fedpace_status send_range(fedpace_client *client, upload_state *state, ui
         client->buffer_start = client->buffer_end = 0;
     }
     while (first < end && !client->has_failed) {
-        state->has_sent_body = true;
         const uint32_t count = get_minimum(end - first, FEDPACE_BUFFER_BYTES);
+        state->sent_bytes = add_saturating(
+            state->sent_bytes, count + (state->has_sent_body ? 0 : RANGE_REQUEST_BYTES));
+        state->has_sent_body = true;
         if (!storage->read(storage->context, first, client->buffer, count))
             return FEDPACE_STORAGE_ERROR;
         fedpace_send_buffer(client, count);
@@ -158,7 +164,14 @@ fedpace_status fedpace_upload(fedpace_client *client, const fedpace_update *upda
     uint32_t checksum = 0;
     if (!fedpace_hash_storage(client, storage, update->length, state.digest, &checksum))
         return FEDPACE_STORAGE_ERROR;
-    if (update->checksum && checksum != update->checksum) {
+    uint32_t key, expected_checksum = update->checksum;
+    fedpace_copy_bytes(&key, update->base.digest, sizeof key);
+    key ^= (uint32_t)update->base.version; /* Two versions can have one digest. */
+    if (!expected_checksum && should_resume && key == client->upload_key) {
+        expected_checksum = client->upload_checksum;
+    }
+    client->upload_checksum = 0;
+    if (expected_checksum && checksum != expected_checksum) {
         client->refusal = (fedpace_refusal){.reason = "corrupt_payload", .should_check_in = true};
         return FEDPACE_REFUSED;
     }
@@ -168,7 +181,12 @@ fedpace_status fedpace_upload(fedpace_client *client, const fedpace_update *upda
             client->lost_body_count++; /* An answer resets it. */
         }
     } while (fedpace_continue_call(client, status));
+    client->upload_key = key;
+    if (status == FEDPACE_UNAVAILABLE) client->upload_checksum = checksum;
     if (status == FEDPACE_OK) client->downloaded_bytes = 0;
+    if (status == FEDPACE_REFUSED) {
+        client->downloaded_bytes = add_saturating(client->downloaded_bytes, state.sent_bytes);
+    }
     return status;
 }
 

@@ -12,6 +12,8 @@
  * "outage" checks in, and then repeats an upload until it is answered, at most 100 times. The
  * call "restarted" repeats a check-in likewise, and "corrupt" a download. The call "configured"
  * declares job options and reports a failure. The call "failures" reports several in one cycle.
+ * The call "changed" uploads twice, and changes the payload in between. The environment can set
+ * HOST_COUNT, CHUNK_BYTES and RANDOM_NUMBER.
  */
 #include <inttypes.h>
 #include <math.h>
@@ -59,9 +61,13 @@ static void record_sleep(void *context, uint32_t milliseconds) {
     printf("%" PRIu32 ",", milliseconds);
 }
 
-static uint32_t get_zero(void *context) {
+static uint32_t get_variable(const char *name, uint32_t default_value) {
+    return getenv(name) ? (uint32_t)atoi(getenv(name)) : default_value;
+}
+
+static uint32_t get_fixed_random(void *context) {
     (void)context;
-    return 0;
+    return get_variable("RANDOM_NUMBER", 0);
 }
 
 static void print_hexadecimal(const char *name, const void *data, size_t length) {
@@ -204,6 +210,14 @@ static fedpace_status repeat_upload(fedpace_client *client, const fedpace_update
     return status;
 }
 
+static fedpace_status upload_changed_payload(fedpace_client *client, const fedpace_update *update,
+                                             const fedpace_storage *storage,
+                                             fedpace_receipt *receipt) {
+    fedpace_upload(client, update, storage, false, receipt);
+    storage->write(storage->context, 3, (const uint8_t *)"x", 1);
+    return fedpace_upload(client, update, storage, true, receipt);
+}
+
 static fedpace_status repeat_download(fedpace_client *client, const fedpace_model *model,
                                       const fedpace_storage *storage) {
     fedpace_offer offer;
@@ -228,7 +242,8 @@ static fedpace_status repeat_check_in(fedpace_client *client, fedpace_offer *off
 }
 
 int main(int argument_count, char **arguments) {
-    static const char *const hosts[] = {"node1:80", "node2:80"};
+    static const char *const hosts[] = {"node1:80", "node2:80", "node3:80", "node4:80",
+                                        "node5:80"};
     static const char *const statuses[] = {"ok",       "refused",       "unavailable",
                                            "outdated", "storage_error", "invalid_argument"};
     static const char *const outcomes[] = {"pending", "applied", "rejected"};
@@ -239,11 +254,11 @@ int main(int argument_count, char **arguments) {
     const bool is_configured = !strcmp(arguments[1], "configured");
     static const fedpace_job_option options[] = {{"rate", 0.5f}, {"steps", 4}, {"version", 1}};
     const fedpace_config config = {hosts,
-                                   2,
+                                   get_variable("HOST_COUNT", 2),
                                    "model",
                                    arguments[2],
                                    "secret",
-                                   0,
+                                   get_variable("CHUNK_BYTES", 0),
                                    (uint32_t)atoi(arguments[4]),
                                    30000,
                                    is_cycle ? 7 : 0,
@@ -257,7 +272,7 @@ int main(int argument_count, char **arguments) {
     platform.receive = receive_script;
     platform.disconnect = disconnect_script;
     platform.sleep = record_sleep;
-    platform.get_random = get_zero;
+    platform.get_random = get_fixed_random;
     if (getenv("FEDPACE_MODEL_KEY")) enable_host_signatures(&platform, getenv("FEDPACE_MODEL_KEY"));
     piece_bytes = (size_t)atoi(arguments[3]);
     requests = fopen("requests.bin", "wb");
@@ -287,6 +302,8 @@ int main(int argument_count, char **arguments) {
                  : !strcmp(call, "outage")   ? repeat_upload(&client, &update, &storage, &receipt)
                  : !strcmp(call, "restarted") ? repeat_check_in(&client, &offer)
                  : !strcmp(call, "corrupt")   ? repeat_download(&client, &update.base, &storage)
+                 : !strcmp(call, "changed")
+                     ? upload_changed_payload(&client, &update, &storage, &receipt)
                  : !strcmp(call, "inference")
                      ? download_between_check_ins(&client, &storage, &offer, offset)
                  : !strcmp(call, "download")

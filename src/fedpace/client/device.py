@@ -168,6 +168,11 @@ class AsyncDeviceClient:
         """Return whether the call that raised `error` may succeed later, without any change."""
         return self._transport.is_outage(error)
 
+    def compute_range_overhead(self, length: int) -> int:
+        """Return the bytes that `chunk_bytes` adds to a transfer of `length` bytes."""
+        range_count = max(length - 1, 0) // self._chunk_bytes if self._chunk_bytes else 0
+        return range_count * messages.RANGE_REQUEST_BYTES
+
     async def get_schema(self) -> ModelSchema:
         """Return the names, shapes and roles of the tensors in the flat vector."""
         if self._schema is None:
@@ -431,8 +436,10 @@ class AsyncDeviceClient:
         if work_fraction < 1:
             headers[messages.WORK_FRACTION_HEADER] = repr(float(work_fraction))
         # Without the header, as after a restart, the coordinator assumes one float32 download.
-        if downloaded_bytes := self._downloaded_bytes:
-            headers[messages.DOWNLOADED_BYTES_HEADER] = str(downloaded_bytes)
+        downloaded_bytes, length = self._downloaded_bytes, memoryview(payload).nbytes
+        if (range_bytes := self.compute_range_overhead(length)) or downloaded_bytes:
+            reported_bytes = (downloaded_bytes or length + range_bytes) + range_bytes
+            headers[messages.DOWNLOADED_BYTES_HEADER] = str(reported_bytes)
         path = self._get_update_path(base.version)
         upload = Upload(
             self._transport,
@@ -443,9 +450,13 @@ class AsyncDeviceClient:
             expect_continue=self._expect_continue,
             resume=resume,
         )
-        receipt = await self._transport.run_with_retries(
-            upload.attempt_transfer, upload.get_offset, transfer_path=path
-        )
+        try:
+            receipt = await self._transport.run_with_retries(
+                upload.attempt_transfer, upload.get_offset, transfer_path=path
+            )
+        except RefusedError:
+            self._downloaded_bytes += upload.sent_byte_count
+            raise
         if (receipt.base_version, receipt.digest) != (base.version, digest):
             raise ProtocolError(
                 f"expected a receipt for base_version={base.version} and digest={digest}, "

@@ -5,7 +5,7 @@ from collections.abc import Mapping
 from fedpace.client.retry import TransientError
 from fedpace.client.transport import Exchange, ProtocolError, Transport
 from fedpace.model.encoding import ByteBuffer, compute_digest
-from fedpace.protocol.messages import POSITION_HEADER, Receipt, UploadProgress
+from fedpace.protocol.messages import POSITION_HEADER, RANGE_REQUEST_BYTES, Receipt, UploadProgress
 from fedpace.protocol.reasons import Reason, RefusedError
 
 
@@ -19,7 +19,7 @@ class Download:
         self._digest, self._length, self._chunk_bytes = digest, length, chunk_bytes or length
         self._content = bytearray()
         self._has_received_corrupt_bytes = False
-        self.received_byte_count = 0  # Including bytes that were discarded.
+        self.received_byte_count = 0  # Including discarded bytes, and the cost of further ranges.
 
     def get_offset(self) -> int:
         return len(self._content)
@@ -48,6 +48,8 @@ class Download:
             await self._transport.send_request(url, exchange)
         finally:
             self.received_byte_count += len(exchange.response_body)
+            if first and self._chunk_bytes < self._length and exchange.response_body:
+                self.received_byte_count += RANGE_REQUEST_BYTES
             content_range = exchange.response_headers.get("content-range", "")
             if exchange.status == 206 and content_range.startswith(f"bytes {first}-"):
                 self._content += exchange.response_body
@@ -78,7 +80,10 @@ class Upload:
         # None: unknown until the coordinator is asked.
         self._offset: int | None = None if resume else 0
         self._reported_offset = 0
+        self.sent_byte_count = 0  # With RANGE_REQUEST_BYTES for each body.
         self._has_restarted = False
+        # After a failure: a proxy or an earlier release times out while a long TLS record arrives.
+        self._has_short_writes = resume
 
     def get_offset(self) -> int:
         """Return the last offset that the coordinator reported."""
@@ -99,7 +104,7 @@ class Upload:
                 if isinstance(error, TransientError):
                     error.request_count = request_count
                 if exchange.sent_byte_count:
-                    self._offset = None
+                    self._offset, self._has_short_writes = None, True
                     backoff.record_body(is_acknowledged=False)
                 elif exchange.expect_continue and not exchange.status:
                     # aiohttp waits for `100 Continue` forever, and some proxies never relay it.
@@ -111,6 +116,9 @@ class Upload:
                 # The digest was computed from these bytes, so they were corrupted on the way.
                 self._offset, self._has_restarted = 0, True
                 continue
+            finally:
+                if exchange.sent_byte_count:
+                    self.sent_byte_count += exchange.sent_byte_count + RANGE_REQUEST_BYTES
             if exchange.status != 202:
                 return exchange.decode_response(Receipt)
             offset = exchange.decode_response(UploadProgress).offset
@@ -139,4 +147,5 @@ class Upload:
             headers.pop(POSITION_HEADER, None)
         if len(body) < length:
             headers["content-range"] = f"bytes {first}-{first + len(body) - 1}/{length}"
-        return Exchange("PUT", self._path, headers, body, self._expect_continue and first == 0)
+        expect_continue = self._expect_continue and first == 0
+        return Exchange("PUT", self._path, headers, body, expect_continue, self._has_short_writes)

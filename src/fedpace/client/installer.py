@@ -87,6 +87,9 @@ class ModelInstaller:
 
     def _is_download_due(self, check_in: CheckIn) -> bool:
         interval_seconds = check_in.inference_interval_seconds or 0.0
+        if check_in.retry_interval_seconds:  # The data cap's interval allows for one request.
+            length = max(select_offer(check_in, "inference").payload_length, 1)
+            interval_seconds *= 1 + self._client.compute_range_overhead(length) / length
         if not self._installed_digest or self.is_withdrawn(check_in):
             index = min(self._failed_model_count, len(_INTERVAL_SHARES) - 1)
             interval_seconds *= _INTERVAL_SHARES[index]

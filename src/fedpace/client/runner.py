@@ -49,6 +49,9 @@ _INITIAL_PAUSE_SECONDS = 1.0
 _MAXIMUM_PAUSE_SECONDS = 3600.0
 # The time between check-ins during one transfer. It doubles, since they share a slow link with it.
 _INITIAL_POLL_SECONDS, _MAXIMUM_POLL_SECONDS = 30.0, 600.0
+# A failing upload is abandoned once this many check-ins, over 45 minutes, have offered a job.
+# The coordinator is then neither unreachable nor paused, and may never take that update.
+_MAX_IGNORED_JOB_COUNT = 8
 
 _Result = TypeVar("_Result")
 
@@ -127,10 +130,11 @@ class _Runner:
         self._pause_seconds = _INITIAL_PAUSE_SECONDS
         self._usual_call_count = 1
         self._retry_interval_seconds = 0.0  # Of the latest check-in.
+        self._ignored_job_count = 0  # During the current transfer.
         has_threshold = options.get("install_detector") is not None
-        self._can_install = has_threshold or options.get("install") is not None
+        can_install = has_threshold or options.get("install") is not None
         self._installer = ModelInstaller(
-            client, self._install_model if self._can_install else None, has_threshold=has_threshold
+            client, self._install_model if can_install else None, has_threshold=has_threshold
         )
 
     async def run_cycles(self) -> DeviceSummary:
@@ -217,19 +221,18 @@ class _Runner:
 
     async def _run_transfer(self, transfer: Coroutine[Any, Any, _Result]) -> _Result:
         """Check in while `transfer` lasts, so that it cannot hide a rollback or an abort."""
-        task = asyncio.create_task(transfer)
+        task, self._ignored_job_count = asyncio.create_task(transfer), 0
         poll_seconds, delay_seconds = _INITIAL_POLL_SECONDS, 0.0
         try:
-            while self._can_install:
+            while True:
                 interval_seconds = self._options.get("interval_seconds", 0.0)
                 timeout_seconds = max(
                     poll_seconds, delay_seconds, interval_seconds, self._retry_interval_seconds
                 )
                 if (await asyncio.wait([task], timeout=timeout_seconds))[0]:
-                    break
+                    return task.result()
                 poll_seconds = min(2 * poll_seconds, _MAXIMUM_POLL_SECONDS)
                 delay_seconds = await self._poll_served_model()
-            return await task
         finally:
             task.cancel()
             await asyncio.gather(task, return_exceptions=True)
@@ -238,6 +241,7 @@ class _Runner:
         """Return the least delay before the next poll. The job in progress is the only one."""
         try:
             check_in = await self._client.check_in(self._features, should_retry=False)
+            self._ignored_job_count += check_in.action == "train"
             await self._handle_served_model(check_in)
         except FedpaceError as error:
             self._tolerate_error(error, "cannot get the served model")
@@ -335,13 +339,15 @@ class _Runner:
         return True
 
     async def _repeat_upload(self, upload_update: Callable[..., Awaitable[object]]) -> None:
-        """The update is kept through an outage of any length."""
+        """The update is kept through an outage or a pause of any length."""
         should_resume = False
         while True:
             try:
                 await upload_update(resume=should_resume)
                 return
             except FedpaceError as error:
+                if self._ignored_job_count >= _MAX_IGNORED_JOB_COUNT:
+                    raise
                 await asyncio.sleep(self._handle_outage(error))
             should_resume = True
 

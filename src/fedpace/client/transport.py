@@ -22,7 +22,7 @@ from fedpace.client.connections import (
     normalize_url,
     select_proxy,
 )
-from fedpace.client.request_body import Request, RequestBody
+from fedpace.client.request_body import InputMonitor, Request, RequestBody, input_monitor
 from fedpace.client.retry import (
     MAX_RETRY_AFTER_SECONDS,
     DataCapBackoff,
@@ -66,11 +66,13 @@ class Exchange:
     request_headers: Mapping[str, str] = field(default_factory=dict)
     request_body: ByteBuffer = b""
     expect_continue: bool = False
+    has_short_writes: bool = False  # See `RequestBody`.
     sent_byte_count: int = 0
     status: int = 0
     response_headers: Mapping[str, str] = field(default_factory=dict)
     response_body: bytearray = field(default_factory=bytearray)
     progress_seconds: float = field(default_factory=time.monotonic)
+    input_monitor: InputMonitor = field(default_factory=InputMonitor)
 
     def record_write(self, byte_count: int) -> None:
         self.sent_byte_count, self.progress_seconds = byte_count, time.monotonic()
@@ -268,13 +270,19 @@ class Transport:
         Raises RefusedError for a permanent refusal, and TransientError if a retry may succeed.
         """
         start_seconds, content = time.monotonic(), exchange.request_body
-        body = RequestBody(content, exchange.record_write) if len(content) else None
+        body = None
+        if len(content):
+            body = RequestBody(
+                content, exchange.record_write, has_short_writes=exchange.has_short_writes
+            )
         try:
             async with asyncio.timeout(None) as timeout:
                 watchdog = asyncio.create_task(self._expire_when_idle(url, exchange, body, timeout))
+                token = input_monitor.set(exchange.input_monitor)
                 try:
                     await self._transfer_exchange(url, exchange, body)
                 finally:
+                    input_monitor.reset(token)
                     watchdog.cancel()
         except TimeoutError:
             idle_seconds = time.monotonic() - exchange.progress_seconds
@@ -343,7 +351,8 @@ class Transport:
         poll_seconds = failover_seconds / _POLL_COUNT if body else math.inf
 
         def get_progress_time() -> float:
-            if body is not None and body.poll_progress():
+            has_sent = body is not None and body.poll_progress()
+            if exchange.input_monitor.poll_progress() or has_sent:
                 exchange.progress_seconds = time.monotonic()
             return exchange.progress_seconds
 

@@ -87,6 +87,12 @@ def compute_allowance_wait(
     return max(0.0, min(ready_seconds, month.end_seconds) - now_seconds)
 
 
+def compute_failed_job_interval(budget: CapBudget, upload_bytes: int, download_bytes: int) -> float:
+    """Return the time in which the allowance grows by a job that the ledger has not counted."""
+    job_bytes = 1024 * sum(compute_job_kibibytes(upload_bytes, download_bytes))
+    return _MAX_MONTH_SECONDS * job_bytes / ((1 - _INITIAL_ALLOWANCE_SHARE) * budget.counted_bytes)
+
+
 def is_affordable(budget: CapBudget, download_bytes: int) -> bool:
     """Return whether a device that reserves these bytes keeps half of the counted share."""
     return 1024 * sum(compute_job_kibibytes(0, download_bytes)) <= budget.counted_bytes / 2

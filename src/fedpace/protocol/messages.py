@@ -57,8 +57,11 @@ TRAINING_LOSS_HEADER = "fedpace-training-loss"  # Optional: of the base weights,
 ENCODING_HEADER = "fedpace-encoding"  # Optional: an EncodingName; float32 by default.
 NAN_MARKER_HEADER = "fedpace-nan-marker"  # Optional: the minimum int8 or int16 stands for NaN.
 WORK_FRACTION_HEADER = "fedpace-work-fraction"  # Optional: the part of the usual job, in (0, 1].
-# Optional: the bytes of weights that the device received since its last acknowledged upload.
+# Optional: the bytes of weights that the device received since its last acknowledged upload, plus
+# those of refused uploads, and RANGE_REQUEST_BYTES for each range after a transfer's first.
 DOWNLOADED_BYTES_HEADER = "fedpace-downloaded-bytes"
+# The heads, TLS records and packets of a further request on an open connection.
+RANGE_REQUEST_BYTES = 1200
 
 MAX_DEVICE_ID_BYTES = 128
 MAX_HEADER_BYTES = 8192

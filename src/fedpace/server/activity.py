@@ -14,6 +14,7 @@ from fedpace.policy.admission import JobAdmission
 from fedpace.protocol.admin_messages import DELAY_BUCKETS, RecentRefusal
 from fedpace.protocol.reasons import HTTP_STATUS, RETRYABLE_STATUSES, Reason
 from fedpace.rollout.failures import FailureTally
+from fedpace.server.failed_jobs import FailedJobs
 
 # Holds a whole reconnect burst of 15,000 refusals.
 _RECENT_REFUSAL_COUNT = 20_000
@@ -32,6 +33,7 @@ class Activity:
         self.presence_keys: set[int] = set()  # For the next PresenceRecord.
         self.unlogged_check_in_count = 0  # For the same record.
         self.failures = FailureTally()
+        self.failed_jobs = FailedJobs()  # Only under a data cap.
         self.commit_seconds = Histogram(
             "fedpace_segment_commit_seconds",
             "Time to store a batch of uploads and apply its record.",

@@ -26,6 +26,10 @@ ROOT_SECRET_NAME = "root.key"
 _CACHED_HEADER_COUNT = 4096
 
 
+class DeviceRevokedError(RefusedError):
+    """A readmission ends it, so only a state from after a read barrier proves it."""
+
+
 class Revocations(Protocol):
     """The ledger's metadata, or a worker's view of it."""
 
@@ -79,7 +83,7 @@ class Authenticator:
         elif claims.role is Role.MONITOR:
             raise RefusedError(Reason.FORBIDDEN, "a monitor token cannot use the device API")
         elif device_id is not None and not read_only and _is_device_revoked(metadata, device_id):
-            raise RefusedError(
+            raise DeviceRevokedError(
                 Reason.FORBIDDEN,
                 f"device_id={device_id!r} is revoked; only its own new token can act for it, "
                 "until `fedpace readmit`",

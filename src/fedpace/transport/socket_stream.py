@@ -52,6 +52,8 @@ class SocketStream:
         self._waiter: asyncio.Future[None] | None = None
         self._is_waiting_to_read = self._needs_handshake_input = False
         self._deadline = self._timer_deadline = math.inf
+        # How often input has ended a wait, even if it completed no TLS record.
+        self.arrival_count = 0
         self._timer: asyncio.TimerHandle | None = None
         self._thread_call: Future[Any] | None = None
 
@@ -268,6 +270,7 @@ class SocketStream:
 
     def _handle_readable(self) -> None:
         if self._is_waiting_to_read:
+            self.arrival_count += 1
             self._wake_up()
         else:
             self._stop_watching_reads()

@@ -205,7 +205,10 @@ class CheckInService:
             now_seconds,
             is_excluded=is_excluded,
             device_id=device_id,
+            failure_seconds=activity.failed_jobs.find_failure_time(device_id),
         )
+        if not seconds:
+            activity.failed_jobs.record_job(device_id)
         if seconds and device and (key := find_presence_key(state, device_id, now_seconds)):
             activity.presence_keys.add(key)
         activity.unlogged_check_in_count += 1

@@ -7,12 +7,15 @@ version or says that something does not exist.
 import functools
 from urllib.parse import parse_qs
 
+from fedpace.errors import CorruptionError
 from fedpace.ledger.records import StoredWeights
 from fedpace.protocol.messages import SCHEMA_SIGNATURE_HEADER, validate_device_id
 from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.protocol.tokens import Role, format_subject
+from fedpace.runtime.handler_errors import report_handler_error
 from fedpace.server.api.check_in import CheckInService
 from fedpace.server.api.validation import ValidationService, parse_report
+from fedpace.server.authentication import DeviceRevokedError
 from fedpace.server.http.deadline import add_deadline
 from fedpace.server.http.downloads import build_download_response
 from fedpace.server.http.routing import Route, get_model_prefix
@@ -71,7 +74,11 @@ class DeviceApi:
         ]
 
     async def _report_losses(self, request: Request, trial_text: str, device_id: str) -> Response:
-        self._admit_request(request, device_id)
+        try:
+            self._admit_request(request, device_id)
+        except DeviceRevokedError:
+            await self._replica.run_read_barrier()
+            self._admit_request(request, device_id)
         report = parse_report(trial_text, device_id, request.headers)
         return build_json_response(await self._validation.accept_report(report))
 
@@ -97,10 +104,26 @@ class DeviceApi:
     ) -> Response:
         """`digest` is that of `weights`, or of their compact form."""
         versions, is_compact = self._services.versions, digest != weights.digest
-        content = await versions.read_weights(version, weights, is_compact=is_compact)
+        try:
+            content = await versions.read_weights(version, weights, is_compact=is_compact)
+        except CorruptionError as error:
+            self._refuse_obsolete_version(version, error)
+            raise
         response = build_download_response(request, digest, content)
         release_body = versions.retain_weights(version, weights, content, is_compact=is_compact)
         return response._replace(release_body=release_body) if release_body else response
+
+    def _refuse_obsolete_version(self, version: int, error: CorruptionError) -> None:
+        """Released firmware repeats a download after every 503, and so would miss a rollback."""
+        state = self._replica.state
+        if version < state.minimum_base_version and version not in state.list_live_inference():
+            report_handler_error("download", error)
+            raise RefusedError(
+                Reason.TOO_STALE,
+                f"version={version} is below minimum_base_version={state.minimum_base_version}, "
+                f"and its weights have no intact copy: {str(error)[:500]}",
+                state.version,
+            )
 
     async def _check_authorization(self, request: Request) -> Response:
         self._admit_request(request, None)

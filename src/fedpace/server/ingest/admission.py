@@ -15,7 +15,7 @@ from fedpace.ledger.records import UpdateHeader
 from fedpace.ledger.state import LedgerState
 from fedpace.protocol.admin_messages import RecentRefusal
 from fedpace.protocol.messages import Receipt
-from fedpace.protocol.reasons import Reason, RefusedError
+from fedpace.protocol.reasons import HTTP_STATUS, RETRYABLE_STATUSES, Reason, RefusedError
 from fedpace.runtime.failpoints import reach_failpoint
 from fedpace.server.activity import Activity
 from fedpace.server.config import Limits
@@ -133,6 +133,9 @@ class Admission:
         known_version = max(refusal[1], next(iter(versions)))
         entry = versions.get(known_version) or replica.state.get_current_entry()
         now = replica.clock.get_time()
+        has_cap = replica.state.settings.scheduling.monthly_data_cap_bytes
+        if has_cap and HTTP_STATUS[refusal[2]] not in RETRYABLE_STATUSES:
+            self._activity.failed_jobs.record_failure(refusal[0], now)
         self._activity.record_refusal(
             RecentRefusal(now, replica.node_name, *refusal), now - entry.time_seconds
         )

@@ -97,7 +97,7 @@ class Receiver:
                 if body.is_finished() or length > upload.stop:
                     check_body_length(length, upload.stop)
                     return buffer[:length], length
-                progress_time = self._check_progress(count, progress_time)
+                progress_time = self._check_progress(count or body.is_arriving(), progress_time)
                 # A lost radio link closes nothing, and the device may soon resume elsewhere.
                 if self._memory.is_contended() or (length and not count):
                     await self._write_partial(upload, 0, buffer[:length])
@@ -121,7 +121,9 @@ class Receiver:
             else:
                 await asyncio.sleep(0)
             offset += count
-            progress_time = self._check_progress(count or body.is_finished(), progress_time)
+            progress_time = self._check_progress(
+                count or body.is_finished() or body.is_arriving(), progress_time
+            )
         check_body_length(offset - upload.start, upload.stop - upload.start)
         return held_length
 
@@ -134,7 +136,7 @@ class Receiver:
         return length
 
     def _check_progress(self, count: int, progress_time: float) -> float:
-        """Return when the body last delivered a byte, given that `count` have just arrived."""
+        """Return when input last arrived, given that it just has unless `count` is 0."""
         now = time.monotonic()
         if not count and now - progress_time >= self._limits.body_idle_timeout_seconds:
             raise BodyInterruptedError

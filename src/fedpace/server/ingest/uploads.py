@@ -76,9 +76,8 @@ class Ingest:
         return build_json_response(result, 202 if isinstance(result, UploadProgress) else 200)
 
     async def _authorize_request(self, request: Request, device_id: str) -> View:
-        view = await self._reader.read_view()
-        self._authenticator.authorize_device(view, request.headers.get("authorization"), device_id)
-        return view
+        header = request.headers.get("authorization")
+        return (await self._reader.authorize_device(self._authenticator, header, device_id))[0]
 
     async def _accept_upload(
         self, upload: UploadRequest, request: Request

@@ -14,6 +14,7 @@ import msgspec
 from fedpace.extents.store import ExtentStore
 from fedpace.ledger.absences import list_absent_nodes
 from fedpace.ledger.records import Member
+from fedpace.server.authentication import Authenticator, DeviceRevokedError
 from fedpace.server.replica.replica import Replica
 from fedpace.transport.calls import Call
 from fedpace.transport.channel import Channel
@@ -50,6 +51,7 @@ class View(msgspec.Struct, frozen=True):
 
 
 _READ_VIEW = Call[None, View]("read_view", None, View)
+_RUN_READ_BARRIER = Call[None, None]("run_read_barrier", None, None)
 
 
 class ViewWriter:
@@ -60,6 +62,10 @@ class ViewWriter:
 
     def add_handlers(self, channel: Channel) -> None:
         channel.add_handler(_READ_VIEW, self._build_view)
+        channel.add_handler(_RUN_READ_BARRIER, self._run_read_barrier)
+
+    async def _run_read_barrier(self, _: None) -> None:
+        await self._replica.run_read_barrier()
 
     def set_download_patterns(self, patterns: list[tuple[str, str]]) -> None:
         self._download_patterns = patterns
@@ -106,3 +112,15 @@ class ViewReader:
                     self.view = await self._ledger.call(_READ_VIEW, None)
                     self._on_change(self.view)
         return self.view
+
+    async def authorize_device(
+        self, authenticator: Authenticator, header: str | None, device_id: str
+    ) -> tuple[View, str]:
+        """Return the view, and the subject of a credential that may act for `device_id`."""
+        view = await self.read_view()
+        try:
+            return view, authenticator.authorize_device(view, header, device_id)
+        except DeviceRevokedError:
+            await self._ledger.call(_RUN_READ_BARRIER, None)
+        view = await self.read_view()
+        return view, authenticator.authorize_device(view, header, device_id)

@@ -61,10 +61,10 @@ RECORD_WRITE = Call[tuple[str, int, int], None]("record_write", tuple[str, int, 
 # The message of an InvariantError.
 STOP_NODE = Call[str, None]("stop_node", str, None)
 
-# To a worker. From the body's number, a maximum length and a timeout in seconds, to the bytes and
-# whether the body has ended.
-READ_BODY = Call[tuple[int, int, float], tuple[bytes, bool]](
-    "read_body", tuple[int, int, float], tuple[bytes, bool]
+# To a worker. From the body's number, a maximum length and a timeout in seconds, to the bytes,
+# whether the body has ended, and `Body.is_arriving`.
+READ_BODY = Call[tuple[int, int, float], tuple[bytes, bool, bool]](
+    "read_body", tuple[int, int, float], tuple[bytes, bool, bool]
 )
 # Takes an incarnation, the number below which the worker must start no more of its files, and
 # `DiskSpace.checkpoint_bytes`.

@@ -24,9 +24,8 @@ class CheckInEndpoint:
 
     async def handle_check_in(self, request: Request, device_id: str) -> Response:
         validate_device_id(device_id)
-        view = await self._reader.read_view()
-        subject = self._authenticator.authorize_device(
-            view, request.headers.get("authorization"), device_id
+        view, subject = await self._reader.authorize_device(
+            self._authenticator, request.headers.get("authorization"), device_id
         )
         validate_schema_digest(self._schema, request.headers, view.format_version)
         headers = {name: value for name, value in request.headers.items() if name[:8] == "fedpace-"}

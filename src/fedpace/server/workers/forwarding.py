@@ -52,23 +52,24 @@ class Forwarder:
         response = await self._ledger.call(calls.CALL_ENDPOINT, message)
         return Response(response.status, response.headers, response.body)
 
-    async def _read_body(self, read: tuple[int, int, float]) -> tuple[bytes, bool]:
+    async def _read_body(self, read: tuple[int, int, float]) -> tuple[bytes, bool, bool]:
         number, max_bytes, timeout_seconds = read
         if (body := self._bodies.get(number)) is None:
             raise BodyInterruptedError
         buffer = memoryview(bytearray(max_bytes))
-        return bytes(buffer[: await body.read_into(buffer, timeout_seconds)]), body.is_finished()
+        count = await body.read_into(buffer, timeout_seconds)
+        return bytes(buffer[:count]), body.is_finished(), body.is_arriving()
 
 
 class _ForwardedBody:
     def __init__(self, worker: Channel, number: int | None) -> None:
-        self._worker, self._number = worker, number
+        self._worker, self._number, self._is_arriving = worker, number, False
 
     async def read_into(self, buffer: memoryview, timeout_seconds: float) -> int:
         if self._number is None:
             return 0
         read = self._number, len(buffer), timeout_seconds
-        data, is_finished = await self._worker.call(calls.READ_BODY, read)
+        data, is_finished, self._is_arriving = await self._worker.call(calls.READ_BODY, read)
         buffer[: len(data)] = data
         if is_finished:
             self._number = None
@@ -76,6 +77,9 @@ class _ForwardedBody:
 
     def is_finished(self) -> bool:
         return self._number is None
+
+    def is_arriving(self) -> bool:
+        return self._is_arriving
 
 
 class ForwardingServer:

@@ -35,6 +35,9 @@ class _ReceivedBody:
     def is_finished(self) -> bool:
         return self._stream.tell() == self._length
 
+    def is_arriving(self) -> bool:
+        return False
+
 
 class LocalExtents:
     def __init__(self, disk: LocalDisk, forwarder: Forwarder) -> None:

@@ -86,6 +86,7 @@ class HttpConnection:
         self._get_time = asyncio.get_running_loop().time
         self._input = b""  # Received, but not consumed yet.
         self._unread_bytes = 0  # Of a body with a Content-Length.
+        self._arrival_count = 0  # The stream's, at the last call of `is_arriving`.
         self._is_chunked = self._expects_continue = self._is_interrupted = False
 
     async def serve_requests(self) -> None:
@@ -134,6 +135,10 @@ class HttpConnection:
         if self._is_chunked:
             return self._message.is_complete and not self._message.decoded_body
         return not self._unread_bytes
+
+    def is_arriving(self) -> bool:
+        previous_count, self._arrival_count = self._arrival_count, self._stream.arrival_count
+        return self._arrival_count != previous_count
 
     async def _read_request(self) -> tuple[Request, bool]:
         """Return the next request, and whether its client keeps the connection."""

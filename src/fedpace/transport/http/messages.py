@@ -43,6 +43,12 @@ class Body(Protocol):
     def is_finished(self) -> bool:
         """Return whether the whole body has been read."""
 
+    def is_arriving(self) -> bool:
+        """Return whether input has arrived since the last call, even if `read_into` returned 0.
+
+        A TLS record of 16 KB yields no byte before its end.
+        """
+
 
 @dataclass(slots=True)
 class Request:
@@ -56,7 +62,7 @@ class Request:
         content, buffer = bytearray(), memoryview(bytearray(_READ_BYTES))
         while not self.body.is_finished():
             count = await self.body.read_into(buffer, _BODY_IDLE_SECONDS)
-            if count == 0 and not self.body.is_finished():
+            if not (count or self.body.is_finished() or self.body.is_arriving()):
                 raise BodyInterruptedError
             content += buffer[:count]
             if len(content) > max_bytes:
