@@ -1,6 +1,8 @@
 """No exception in a step or in the gate, and no oversized record, stops publication."""
 
 import asyncio
+import gc
+import weakref
 from contextlib import suppress
 from types import SimpleNamespace
 
@@ -163,6 +165,25 @@ def test_updates_stay_pending_until_their_deadline_if_every_step_raises(monkeypa
     assert coordinator.state.outcome_counts == {"applied": 1, "step_failed": 20}
     monkeypatch.undo()
     assert replay_log(coordinator, coordinator.log)[0].version == 2
+
+
+@pytest.mark.parametrize("error_type", [UnavailableError, ZeroDivisionError])
+async def test_failed_attempt_is_freed_without_the_cycle_collector(error_type):
+    coordinator, selections = create_coordinator(), []
+
+    def compute_totals(plan):
+        selections.append(weakref.ref(plan.selection))
+        raise error_type
+
+    coordinator.compute_totals = compute_totals
+    gc.disable()
+    try:
+        with suppress(UnavailableError):
+            await create_leadership(coordinator)[1].publish_version()
+        await asyncio.sleep(0.01)  # The loop's current callback still refers to the task.
+        assert selections and not any(reference() for reference in selections)
+    finally:
+        gc.enable()
 
 
 async def test_unexpected_exception_does_not_end_the_publisher():

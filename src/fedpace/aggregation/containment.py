@@ -38,14 +38,23 @@ async def run_contained_step(
 ) -> ContainedStep:
     """Raise UnavailableError if every attempt fails, and no update is overdue yet."""
     defects: list[Exception] = []
+    try:
+        return await _try_alternatives(run_step, selection, parent, defects)
+    finally:
+        defects.clear()  # It would form a cycle with their frames, and keep each attempt's arrays.
 
+
+async def _try_alternatives(
+    run_step: RunStep, selection: Selection, parent: Checkpoint, defects: list[Exception]
+) -> ContainedStep:
     async def try_step(updates: Selection, start: Checkpoint) -> ContainedStep | None:
         try:
             return ContainedStep(start, await run_step(updates, start), next(iter(defects), None))
         except Exception as error:
             if not is_defect(error):
                 raise
-            defects.append(error)
+            if not defects:
+                defects.append(error)
             return None
 
     if step := await try_step(selection, parent):

@@ -21,3 +21,4 @@ async def run_while(
         return task.result()
     finally:
         task.cancel()
+        del task  # Its exception would otherwise form a cycle with this frame, and keep the step.
