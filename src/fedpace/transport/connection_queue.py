@@ -61,14 +61,30 @@ class ConnectionQueue:
                 newest.append(stream_socket)
             else:
                 self._refuse_socket(stream_socket)
+        self._log_refusals(now)
+        return newest
+
+    def take_urgent_sockets(self) -> list[socket.socket]:
+        """Return the urgent ones among the sockets added since the last call. Refuse the others."""
+        urgent = []
+        while self._new_sockets:
+            if self._check_urgency(stream_socket := self._new_sockets.pop()):
+                urgent.append(stream_socket)
+            else:
+                self._refuse_socket(stream_socket)
+        self._log_refusals(time.monotonic())
+        return urgent
+
+    def close(self) -> None:
+        while self._new_sockets:
+            _close_socket(self._new_sockets.pop())
+        while self._sockets:
+            _close_socket(self._sockets.pop()[1])
+
+    def _log_refusals(self, now: float) -> None:
         if self._unlogged_count and now >= self._log_time:
             _logger.warning("overloaded: refusing connections", count=self._unlogged_count)
             self._log_time, self._unlogged_count = now + _LOG_INTERVAL_SECONDS, 0
-        return newest
-
-    def close(self) -> None:
-        while self._sockets:
-            _close_socket(self._sockets.pop()[1])
 
     def _check_urgency(self, stream_socket: socket.socket) -> bool:
         with suppress(OSError):

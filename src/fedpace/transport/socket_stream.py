@@ -45,6 +45,7 @@ class SocketStream:
         stream_socket.setblocking(False)
         self._socket, self._descriptor = stream_socket, stream_socket.fileno()
         self._loop = asyncio.get_running_loop()
+        self.idle_time = self._loop.time()  # Since when it has had no request, or infinity.
         # The `_ssl._SSLSocket` that an `ssl.SSLSocket` would wrap. That wrapper took 3% of a
         # worker's time; see journal/worker-cpu.md.
         self._tls: Any = None
@@ -81,6 +82,12 @@ class SocketStream:
     def is_closed_by_peer(self) -> bool:
         """Return whether the peer has closed its end, even if unread input precedes that."""
         return bool(select_closed_streams([self]))
+
+    def has_input(self) -> bool:
+        """For a listening socket, return whether a connection waits in its backlog."""
+        poller = select.poll()
+        poller.register(self._descriptor, select.POLLIN)
+        return bool(poller.poll(0))
 
     async def accept_socket(self) -> socket.socket:
         """Return the next connection of a listening socket."""

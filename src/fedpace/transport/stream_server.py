@@ -1,6 +1,7 @@
 """Both ends of establishing a SocketStream: a server that accepts them, and a connect call."""
 
 import asyncio
+import heapq
 import math
 import resource
 import socket
@@ -15,7 +16,7 @@ import structlog
 from fedpace.errors import InputError
 from fedpace.runtime.handler_errors import report_handler_error
 from fedpace.runtime.tasks import start_supervised_task
-from fedpace.transport.connection_queue import ConnectionQueue
+from fedpace.transport.connection_queue import MAX_WAIT_SECONDS, ConnectionQueue
 from fedpace.transport.held_requests import refuse_abandoned_requests
 from fedpace.transport.resolver import resolve_host
 from fedpace.transport.retransmission import lower_retransmission_timeout
@@ -43,6 +44,10 @@ _POLL_SECONDS = 0.02
 _HELD_REQUEST_PAUSE_SECONDS = 0.02
 # At the connection limit, how often the held requests are checked for clients that have left.
 _SWEEP_INTERVAL_SECONDS = 0.5
+# At the connection limit, one that has had no request for this long makes room for a new one.
+_MIN_IDLE_SECONDS = 5.0
+# Beyond the limit, for operators' connections and those that are about to be refused.
+_OPERATOR_SLOT_COUNT = 128
 _HANDSHAKE_TIMEOUT_SECONDS = 60.0
 # Per server. It bounds the work ahead of a replication write or a peer's handshake in the threads.
 _MAX_HANDSHAKE_COUNT = 8
@@ -131,6 +136,7 @@ class StreamServer:
         self._streams: dict[asyncio.Task[None], SocketStream] = {}
         self._listeners: dict[asyncio.Task[NoReturn], SocketStream] = {}
         self._next_sweep_time = 0.0
+        self._blocked_time = math.inf  # Since when the backlog has found no slot.
 
     def start_accepting(
         self,
@@ -209,8 +215,7 @@ class StreamServer:
                     start_count += -1 if is_slow else 1
                     start_count = min(max(start_count, minimum_start_count), max_start_count)
                 elif len(self._streams) >= max_count:
-                    self._free_abandoned_slots()
-                    await asyncio.sleep(_POLL_SECONDS)
+                    await self._wait_at_limit(listener, queue, max_count)
                 else:
                     await listener.wait_for_input(math.inf)
                 count = min(_ACCEPT_BATCH_SIZE, max_count - len(self._streams) - len(queue))
@@ -222,6 +227,37 @@ class StreamServer:
                 count = min(start_count, 2 * _MAX_HANDSHAKE_COUNT - self._handshake_count)
                 for stream_socket in queue.take_sockets(count):
                     self._start_connection(stream_socket)
+
+    async def _wait_at_limit(
+        self, listener: SocketStream, queue: ConnectionQueue, max_count: int
+    ) -> None:
+        """Free slots for the backlog. Without any, refuse it, so that an operator gets through."""
+        self._free_abandoned_slots()
+        if not listener.has_input():
+            self._blocked_time = math.inf
+        elif not self._close_idle_connections():
+            self._blocked_time = min(self._blocked_time, time.monotonic())
+        # Any other process that shares the listener would have emptied the backlog by now.
+        if time.monotonic() - self._blocked_time > MAX_WAIT_SECONDS:
+            count = max_count + _OPERATOR_SLOT_COUNT - len(self._streams)
+            try:
+                for stream_socket in listener.accept_waiting_sockets(count):
+                    queue.add_socket(stream_socket)
+            except OSError as error:
+                await _report_accept_error(error)
+        await asyncio.sleep(_POLL_SECONDS)
+        for stream_socket in queue.take_urgent_sockets():
+            self._start_connection(stream_socket)
+        if len(self._streams) < max_count:
+            self._blocked_time = math.inf
+
+    def _close_idle_connections(self) -> bool:
+        """Close those that have been idle longest, and return whether there were any."""
+        last_time, streams = asyncio.get_running_loop().time() - _MIN_IDLE_SECONDS, self._streams
+        tasks = [task for task, stream in streams.items() if stream.idle_time <= last_time]
+        for task in heapq.nsmallest(_ACCEPT_BATCH_SIZE, tasks, lambda key: streams[key].idle_time):
+            task.cancel()
+        return bool(tasks)
 
     def _free_abandoned_slots(self) -> None:
         if time.monotonic() >= self._next_sweep_time:

@@ -7,6 +7,7 @@ import asyncio
 import email.utils
 import functools
 import http
+import math
 import time
 from collections.abc import Awaitable
 from contextlib import suppress
@@ -31,7 +32,7 @@ _HEAD_TIMEOUT_SECONDS = 75.0
 # A response may take this long, plus its time on a link of 4 kbit/s.
 _RESPONSE_TIMEOUT_SECONDS = 60.0
 _MINIMUM_BYTES_PER_SECOND = 500
-_DISCARD_IDLE_SECONDS = 5.0
+_DISCARD_IDLE_SECONDS, _MINIMUM_DISCARD_BYTES_PER_SECOND = 5.0, 100
 # Also the most of a body that a request holds while it waits for its turn.
 _HEAD_READ_BYTES = 4096
 _BODY_READ_BYTES = 32 << 10
@@ -142,7 +143,8 @@ class HttpConnection:
 
     async def _read_request(self) -> tuple[Request, bool]:
         """Return the next request, and whether its client keeps the connection."""
-        deadline = self._get_time() + _HEAD_TIMEOUT_SECONDS
+        self._stream.idle_time = self._get_time()
+        deadline = self._stream.idle_time + _HEAD_TIMEOUT_SECONDS
         await (asyncio.sleep(0) if self._input else self._stream.wait_for_input(deadline))
         message = self._message = _Message()
         parser = self._parser = httptools.HttpRequestParser(message)
@@ -155,6 +157,7 @@ class HttpConnection:
             self._parse_bytes(data[start:length])
             if length > MAX_HEADER_BYTES or len(message.headers) > _MAX_HEADER_COUNT:
                 _check_head_size(message, length)
+        self._stream.idle_time = math.inf
         headers, is_version_1_1 = message.headers, parser.get_http_version() == "1.1"
         _check_head_fields(headers, is_version_1_1)
         self._input, self._is_chunked = data[length:], "transfer-encoding" in headers
@@ -236,10 +239,15 @@ class HttpConnection:
         self._stream.finish_sending()
         # Twice the largest body leaves room for TLS records and chunk framing.
         remaining_bytes = 2 * self._max_discard_bytes + (1 << 20)
+        self._stream.idle_time = self._get_time()
+        last_deadline = self._get_time() + _RESPONSE_TIMEOUT_SECONDS
         with suppress(OSError):
-            while remaining_bytes > 0:
-                deadline = self._get_time() + _DISCARD_IDLE_SECONDS
-                remaining_bytes -= len(await self._stream.receive_bytes(_BODY_READ_BYTES, deadline))
+            while remaining_bytes > 0 and (now := self._get_time()) < last_deadline:
+                deadline = now + _DISCARD_IDLE_SECONDS
+                count = len(await self._stream.receive_bytes(_BODY_READ_BYTES, deadline))
+                remaining_bytes -= count
+                # A client that reads only after sending gets the time that a slow link needs.
+                last_deadline += count / _MINIMUM_DISCARD_BYTES_PER_SECOND
 
 
 def format_final_response(response: Response) -> bytes:
