@@ -42,6 +42,7 @@ class PartialUpload(msgspec.Struct, frozen=True, array_like=True):
     device_id: str
     base_version: int
     length: int
+    payload_length: int = 0  # For which the spool reserves space.
 
 
 # Counts the request. True: the update is new, and its body may be read. False: call RESOLVE_UPLOAD.

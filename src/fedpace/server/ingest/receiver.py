@@ -144,4 +144,5 @@ class Receiver:
 
 
 def _describe_partial(upload: UploadRequest, length: int) -> PartialUpload:
-    return PartialUpload(upload.compute_spool_key(), upload.device_id, upload.base_version, length)
+    key = upload.compute_spool_key()
+    return PartialUpload(key, upload.device_id, upload.base_version, length, upload.payload_length)

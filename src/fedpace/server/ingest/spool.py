@@ -1,7 +1,8 @@
 """The ledger process's index of partial uploads: slow bodies, interrupted bodies and ranges.
 
-It bounds the spool's size and each device's part of it. A writer reports a file after writing it,
-so the spool can exceed its limit only by the writes in progress.
+It bounds the spool's size and each device's part of it. An upload in progress reserves its whole
+length, so only new and idle ones are refused. A writer reports a file after writing it, so the
+spool can exceed its limit only by the writes in progress.
 """
 
 import asyncio
@@ -62,7 +63,9 @@ class Spool:
         self._entries: OrderedDict[str, tuple[PartialUpload, float]] = OrderedDict()
         self._device_keys: dict[str, list[str]] = {}
         self._expiry_timer: asyncio.TimerHandle | None = None
-        self.used_bytes = 0
+        # The final sizes of the entries that are not idle, in the order of `_entries`.
+        self._reservations: OrderedDict[str, int] = OrderedDict()
+        self.used_bytes = self._reserved_bytes = 0
 
     def add_handlers(self, channel: Channel) -> None:
         channel.add_handler(calls.RECORD_PARTIAL, self._record_partial)
@@ -90,23 +93,49 @@ class Spool:
             previous_keys = keys - previous_keys
 
     def _record_partial(self, partial: PartialUpload) -> None:
-        limits = self._limits
-        self._remove_entry(partial.key)
-        self._entries[partial.key] = partial, time.monotonic()
+        limits, key = self._limits, partial.key
+        if not self._has_space_for(partial):
+            if (entry := self._entries.get(key)) is None:
+                self._files.delete_file(key)
+            else:  # It keeps its bytes, and stays idle.
+                self.used_bytes += partial.length - entry[0].length
+                self._entries[key] = partial, entry[1]
+                self._discard_excess_entries()
+            raise RefusedError(
+                Reason.OVERLOADED,
+                f"uploads in progress fill upload_spool_bytes={limits.upload_spool_bytes}",
+            )
+        self._remove_entry(key)
+        self._entries[key] = partial, time.monotonic()
+        self._reservations[key] = byte_count = partial.payload_length + _ENTRY_BYTES
+        self._reserved_bytes += byte_count
         own_keys = self._device_keys.setdefault(partial.device_id, [])
-        own_keys.append(partial.key)
+        own_keys.append(key)
         self.used_bytes += partial.length + _ENTRY_BYTES
         while len(own_keys) > (1 if self._is_full() else MAX_DEVICE_ENTRY_COUNT):
             self._discard_entry(own_keys[0])
         if self._expiry_timer is None:
             self._discard_expired_entries()
-        while self._is_full():
-            if not self._discard_oldest_entry(limits.body_idle_timeout_seconds):
-                self._discard_entry(partial.key)
-                raise RefusedError(
-                    Reason.OVERLOADED,
-                    f"uploads in progress fill upload_spool_bytes={limits.upload_spool_bytes}",
-                )
+        self._discard_excess_entries()
+
+    def _has_space_for(self, partial: PartialUpload) -> bool:
+        """Return whether the uploads in progress, with this one, can all be completed."""
+        idle_time = time.monotonic() - self._limits.body_idle_timeout_seconds
+        while self._reservations:
+            if self._entries[key := next(iter(self._reservations))][1] > idle_time:
+                break
+            self._reserved_bytes -= self._reservations.pop(key)
+        # A device's earlier upload gives way to its new one.
+        own_keys = self._device_keys.get(partial.device_id, ())
+        other_bytes = self._reserved_bytes - sum(self._reservations.get(key, 0) for key in own_keys)
+        needed_bytes = other_bytes + partial.payload_length + _ENTRY_BYTES
+        return needed_bytes <= self._limits.upload_spool_bytes
+
+    def _discard_excess_entries(self) -> None:
+        while self._is_full() and self._discard_oldest_entry(
+            self._limits.body_idle_timeout_seconds
+        ):
+            pass
 
     def _discard_expired_entries(self) -> None:
         """Run again at the next expiry. Erasure relies on it where no further upload is partial."""
@@ -149,7 +178,7 @@ class Spool:
         )
 
     def _is_full(self) -> bool:
-        return self.used_bytes > self._limits.upload_spool_bytes
+        return max(self.used_bytes, self._reserved_bytes) > self._limits.upload_spool_bytes
 
     def _get_length(self, key: str) -> int:
         return self._entries[key][0].length if key in self._entries else 0
@@ -170,6 +199,7 @@ class Spool:
             return False
         partial, _ = self._entries.pop(key)
         self.used_bytes -= partial.length + _ENTRY_BYTES
+        self._reserved_bytes -= self._reservations.pop(key, 0)
         self._device_keys[partial.device_id].remove(key)
         if not self._device_keys[partial.device_id]:
             del self._device_keys[partial.device_id]
