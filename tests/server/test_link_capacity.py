@@ -9,7 +9,7 @@ from fedpace.ledger.check_in import compute_wait_seconds
 from fedpace.ledger.scheduling_settings import SchedulingSettings
 from fedpace.ledger.settings import Settings
 from fedpace.policy.admission import JobAdmission
-from tests.support.core import MemoryCoordinator
+from tests.support.core import NODE_NAMES, MemoryCoordinator
 
 UPLOADS_PER_SECOND, CHECK_INS_PER_SECOND, UPLOAD_TIMEOUT_SECONDS = 4, 20, 10
 
@@ -79,3 +79,30 @@ def test_job_rate_falls_to_at_most_twice_the_link_capacity(scheduling):
     cluster = CongestedCluster(scheduling)
     cluster.measure_job_rate(600)
     assert cluster.measure_job_rate(200) <= 2 * UPLOADS_PER_SECOND
+
+
+_EQUAL_SHARES = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="every node admits an equal share of the jobs"
+)
+
+
+@pytest.mark.timeout(120)
+@pytest.mark.parametrize("capacities", [(3, 3), pytest.param((4, 2), marks=_EQUAL_SHARES)])
+def test_node_admits_only_what_its_link_can_receive(capacities):
+    """`capacities` are two nodes' uploads per second. The fleet's job rate is their sum."""
+    cluster = CongestedCluster(SchedulingSettings(job_rate_per_second=sum(capacities)))
+    queues, job_counts = [deque(), deque()], [0, 0]
+    for seconds in range(800):
+        cluster._admit_jobs()
+        while cluster._uploads:
+            _, device_id, version = cluster._uploads.popleft()
+            node_index = int(device_id.rpartition("-")[2]) % 2
+            queues[node_index].append((device_id, version, 0.01))
+            job_counts[node_index] += seconds >= 600
+        cluster._now_seconds += 1
+        for queue, capacity, name in zip(queues, capacities, NODE_NAMES, strict=True):
+            if uploads := [queue.popleft() for _ in range(min(capacity, len(queue)))]:
+                cluster.apply_record(cluster.prepare_segment(uploads, name))
+        if cluster.state.get_publication_time() <= cluster.get_time():
+            cluster.publish_version()
+    assert job_counts[1] <= 1.2 * capacities[1] * 200
