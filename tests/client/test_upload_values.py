@@ -126,3 +126,17 @@ def test_float32_training_is_compared_with_the_exact_base(dtype):
     for trained in results:
         delta = TrainingResult({"weight": trained}).compute_delta(schema, base)
         np.testing.assert_array_equal(delta, trained - base)
+
+
+@pytest.mark.parametrize("schema_dtype", ["float32", *HALF_DTYPES])
+@pytest.mark.parametrize("dtype", HALF_DTYPES)
+def test_network_shows_the_dtype_of_a_tensor_whose_values_all_changed(dtype, schema_dtype):
+    shapes = {"weight": (100,), "bias": (2,)}
+    schema = ModelSchema(
+        tuple(TensorSpec(name, shape, dtype=schema_dtype) for name, shape in shapes.items())
+    )
+    base = np.random.default_rng(0).uniform(1, 1.4, schema.size).astype(np.float32)
+    expected_delta = np.float32([0] * 100 + [0.5] * 2)
+    tensors = schema.split_vector(round_to_half(base, dtype) + expected_delta)
+    delta = TrainingResult(tensors).compute_delta(schema, base)
+    np.testing.assert_array_equal(delta, expected_delta)

@@ -8,6 +8,7 @@ from types import SimpleNamespace
 
 import pytest
 
+from fedpace.errors import UnavailableError
 from fedpace.extents import space
 from fedpace.protocol.messages import UploadProgress
 from fedpace.protocol.reasons import RefusedError
@@ -221,3 +222,16 @@ async def test_file_that_a_killed_worker_never_reported_is_deleted(tmp_path):
     sweep = asyncio.create_task(node.spool.delete_unreported_files())
     await wait_until_async(lambda: not any(node.directory.iterdir()))
     sweep.cancel()
+
+
+async def test_node_that_reaches_no_peer_does_not_lower_the_offset(tmp_path):
+    node, answers = Node(tmp_path), {"own": b"", "second": None, "third": b""}
+
+    async def query_members(_):
+        return answers
+
+    node.spool._query_members = query_members
+    assert (await node.send_range("meter", 100, 200)).offset == 0
+    answers["third"] = None
+    with pytest.raises(UnavailableError, match="reaches no peer"):
+        await node.send_range("meter", 100, 200)

@@ -133,7 +133,7 @@ class TrainingResult:
 
     def compute_delta(self, schema: ModelSchema, base_weights: Vector) -> Vector:
         """Return the trained minus the base weights. Tensors outside the schema are ignored."""
-        arrays, base_tensors = [], schema.split_vector(base_weights)
+        pairs, base_tensors = [], schema.split_vector(base_weights)
         for tensor in schema.tensors:
             if tensor.name not in self.tensors:
                 raise InputError(
@@ -149,7 +149,12 @@ class TrainingResult:
                     f"trained tensor {tensor.name!r} has shape={trained.shape}, "
                     f"expected {tensor.shape}"
                 )
-            arrays.append(_subtract_base(trained, base, tensor.dtype))
+            pairs.append((trained, base))
+        network_dtype = _infer_network_dtype(pairs)
+        arrays = [
+            _subtract_base(trained, base, tensor.dtype, network_dtype)
+            for tensor, (trained, base) in zip(schema.tensors, pairs, strict=True)
+        ]
         with np.errstate(over="ignore"):
             delta = join_tensors(arrays)
         # The coordinator ignores these values, but a step counter would dominate the update's norm.
@@ -193,27 +198,62 @@ def _convert_tensor(name: str, tensor: ArrayLike) -> NDArray[Any]:
     return array
 
 
-def _subtract_base(trained: NDArray[Any], base: Vector, schema_dtype: str) -> NDArray[Any]:
+def _subtract_base(
+    trained: NDArray[Any], base: Vector, schema_dtype: str, network_dtype: str | None
+) -> NDArray[Any]:
     """A half-precision network started from the rounded base. That error is not its change."""
     with np.errstate(over="ignore", invalid="ignore"):
         if trained.dtype.kind in "biu":
             return np.asarray(trained - base)
         if trained.dtype.itemsize < base.itemsize:
             return np.asarray(trained - base.astype(trained.dtype).astype(np.float32))
-        widened_base = _infer_base(trained.ravel(), base.ravel(), schema_dtype)
+        widened_base = _infer_base(trained.ravel(), base.ravel(), schema_dtype, network_dtype)
         return np.asarray(trained - widened_base.reshape(base.shape))
 
 
-def _infer_base(trained: NDArray[Any], base: Vector, schema_dtype: str) -> Vector:
+def _infer_network_dtype(pairs: list[tuple[NDArray[Any], Vector]]) -> str | None:
+    """Return the half dtype from which most of the trained values were widened, if any.
+
+    bfloat16 is tried first, since most of its values also fit float16.
+    """
+    floats = [
+        (trained.ravel(), base.ravel()) for trained, base in pairs if trained.dtype.kind == "f"
+    ]
+    value_count = sum(trained.size for trained, _ in floats)
+    for dtype in HALF_DTYPES:
+        fitting = [(trained, base) for trained, base in floats if _fits_dtype(trained, dtype)]
+        if 2 * sum(trained.size for trained, _ in fitting) > value_count and any(
+            _has_rounded_value(trained, base, dtype) for trained, base in fitting
+        ):
+            return dtype
+    return None
+
+
+def _infer_base(
+    trained: NDArray[Any], base: Vector, schema_dtype: str, network_dtype: str | None
+) -> Vector:
     """Return `base`, rounded if `trained` is a half-precision result that was widened.
 
     All values of such a result fit the half dtype, whereas float32 arithmetic gives one in 8,192
     that does. Round numbers fit too, so a dtype that the schema does not name also needs a value
-    that differs from its base by exactly the rounding.
+    that differs from its base by exactly the rounding, in this tensor or in the network.
     """
+    if network_dtype is not None and _fits_dtype(trained, network_dtype):
+        return round_to_half(base, network_dtype)
     for dtype in [schema_dtype] if schema_dtype in HALF_DTYPES else HALF_DTYPES:
-        if np.array_equal(round_to_half(trained.astype(np.float32), dtype), trained):
-            rounded = round_to_half(base, dtype)
-            if dtype == schema_dtype or np.any((trained == rounded) & (rounded != base)):
-                return rounded
+        if _fits_dtype(trained, dtype) and (
+            dtype == schema_dtype or _has_rounded_value(trained, base, dtype)
+        ):
+            return round_to_half(base, dtype)
     return base
+
+
+def _fits_dtype(values: NDArray[Any], dtype: str) -> bool:
+    with np.errstate(over="ignore", invalid="ignore"):
+        return np.array_equal(round_to_half(values.astype(np.float32), dtype), values)
+
+
+def _has_rounded_value(trained: NDArray[Any], base: Vector, dtype: str) -> bool:
+    with np.errstate(over="ignore", invalid="ignore"):
+        rounded = round_to_half(base, dtype)
+    return bool(np.any((trained == rounded) & (rounded != base)))

@@ -14,6 +14,7 @@ from typing import NoReturn
 
 import msgspec
 
+from fedpace.errors import UnavailableError
 from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.server.config import Limits
 from fedpace.server.ingest import calls
@@ -155,7 +156,11 @@ class Spool:
 
     async def _find_partial(self, partial: PartialUpload) -> int:
         if (offset := self._get_length(partial.key)) < partial.length:
-            parts = filter(None, (await self._query_members((partial.key, offset))).values())
+            answers = (await self._query_members((partial.key, offset))).values()
+            parts = [answer for answer in answers if answer is not None]
+            if len(parts) == 1 and len(answers) > 2:  # Several peers, and only its own answer.
+                # Behind a load balancer, its lower offset would restart the upload again and again.
+                raise UnavailableError("this node reaches no peer that may hold the upload's bytes")
             if data := max(parts, key=len, default=b""):
                 self._check_free_space()
                 length = await self._files.write_bytes(partial.key, offset, data)
