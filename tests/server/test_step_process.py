@@ -1,5 +1,7 @@
 """A large step runs in a child process, on which its result must not depend."""
 
+import asyncio
+from collections import Counter
 from contextlib import closing
 
 import numpy as np
@@ -49,3 +51,19 @@ async def test_step_has_the_bits_of_a_thread_even_if_the_child_fails(monkeypatch
     assert (publication.selection is plan.selection) == (inject_fault is not None)
     expected = finish_step(plan_step(selection, parent), totals)
     assert encode_publication(publication) == encode_publication(expected)
+
+
+async def test_late_child_is_not_replaced_for_the_next_call(monkeypatch):
+    monkeypatch.setattr(step_process, "_TIMEOUT_SECONDS", 0.01)
+    coordinator, call_counts = MemoryCoordinator(Settings()), Counter()
+    coordinator.upload_updates(*((f"meter-{index}", 0, 1.0) for index in range(200)))
+    selection, process = select_updates(coordinator.state, 0.0), step_process.StepProcess(print)
+
+    async def call_late_child(*_):
+        call_counts["child"] += 1
+        await asyncio.Event().wait()
+
+    process._call_child = call_late_child
+    for _ in range(3):
+        await process.run_function(selection, call_counts.update, ["thread"])
+    assert call_counts == {"child": 1, "thread": 3}

@@ -5,6 +5,8 @@ journal/ledger-path.md. The child keeps no state, so a thread can repeat any cal
 """
 
 import asyncio
+import math
+import time
 from collections.abc import Callable
 from multiprocessing.connection import Connection
 from typing import TypeVar
@@ -22,6 +24,8 @@ _MINIMUM_UPDATE_COUNT = 200
 # Each call copies the policy's state, about 110 bytes per value, in both directions.
 _MAX_MODEL_SIZE = 250_000
 _TIMEOUT_SECONDS = 5.0
+# On a starved node the next child would be late too, and each one wastes the timeout.
+_BACKOFF_SECONDS = 60.0
 
 _logger = structlog.get_logger()
 
@@ -33,16 +37,20 @@ class StepProcess:
         """Without `start_process`, every call runs in a thread."""
         self._start_process = start_process
         self._idle_process: ChildProcess | None = None
+        self._retry_time = -math.inf
 
     async def run_function(
         self, selection: Selection, function: Callable[..., _Result], *arguments: object
     ) -> _Result:
         """Return the result of `function`, a part of the step of `selection`."""
-        if self._start_process is not None and _is_worth_a_process(selection):
+        is_usable = time.monotonic() >= self._retry_time
+        if self._start_process is not None and is_usable and _is_worth_a_process(selection):
             try:
                 async with asyncio.timeout(_TIMEOUT_SECONDS):
                     return await self._call_child(self._start_process, function, arguments)
-            except (ChildExitedError, OSError):  # TimeoutError is an OSError.
+            except (ChildExitedError, OSError) as error:
+                if isinstance(error, TimeoutError):
+                    self._retry_time = time.monotonic() + _BACKOFF_SECONDS
                 _logger.warning("stepping in a thread, since the child process died or is late")
         return await asyncio.to_thread(function, *arguments)
 
