@@ -45,11 +45,11 @@ def get_served_change_version(selection: Selection, start: Checkpoint) -> int | 
     if (change := selection.served_change) is None:
         return None
     if start.policy is not None and not start.policy.is_rolled_back:
-        return change.version
+        return selection.get_step_number(change.version)
     if selection.probe_trial is not None and selection.probe_trial.should_restore:
         return -1
     is_served = (selection.served or selection.parent.inference).digest == change.digest
-    return -1 if is_served else selection.parent.version
+    return -1 if is_served else selection.get_step_number(selection.parent.version)
 
 
 def load_policy_state(

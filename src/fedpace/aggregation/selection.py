@@ -7,6 +7,7 @@ from collections.abc import Collection
 from dataclasses import dataclass, replace
 from typing import Self
 
+import msgspec
 import numpy as np
 from numpy.typing import NDArray
 
@@ -16,6 +17,7 @@ from fedpace.ledger.rounding_trial import RoundingLimit
 from fedpace.ledger.rows import Rows
 from fedpace.ledger.settings import MAX_UPDATES_PER_VERSION, Settings
 from fedpace.ledger.state import LedgerState
+from fedpace.ledger.step_numbers import get_step_number
 from fedpace.ledger.updates import Outcome, UpdateNumbers
 from fedpace.model.schema import ModelSchema
 from fedpace.policy.interface import TrialResult
@@ -49,6 +51,7 @@ class Selection:
     # Under a gate with few validators: the parent's inference weights, if the policy checked them.
     served: StoredWeights | None
     served_change: ServedChange | None  # From format 5 on.
+    copied_versions: tuple[int, ...]  # See `fedpace.ledger.step_numbers`.
     can_probe: bool
     probe_trial: ProbeTrial | None
     base_probes: dict[int, Probe]  # Those of the updates' base versions that are probes.
@@ -63,6 +66,20 @@ class Selection:
     def list_trial_weights(self) -> list[StoredWeights]:
         """Return the served weights and the candidate of an open trial of probes."""
         return [self.probe_trial.served, self.probe_trial.candidate] if self.probe_trial else []
+
+    def get_step_number(self, version: int) -> int:
+        return get_step_number(self.copied_versions, version)
+
+    def list_policy_trials(self) -> tuple[TrialResult, ...]:
+        """Return `trials` with step numbers for versions."""
+        return tuple(
+            msgspec.structs.replace(
+                item,
+                candidate_version=self.get_step_number(item.candidate_version),
+                baseline_version=self.get_step_number(item.baseline_version),
+            )
+            for item in self.trials
+        )
 
     def get_applied_rows(self) -> Rows:
         return self.rows.compress(self.outcomes == Outcome.APPLIED)
@@ -91,7 +108,8 @@ def select_updates(
     if numbers is None:
         numbers = state.updates.get_pending_numbers()[:MAX_UPDATES_PER_VERSION]
     rows = state.updates.copy_rows(numbers)
-    is_stale = metadata.version - rows["base_version"] > metadata.settings.max_staleness
+    staleness = metadata.compute_staleness(rows["base_version"], metadata.version)
+    is_stale = staleness > metadata.settings.max_staleness
     outcomes = np.where(is_stale, Outcome.TOO_STALE, Outcome.APPLIED).astype(np.uint8)
     if not is_replay:  # Labels can change during a step, so replay takes these from the record.
         outcomes[find_excluded_updates(state, rows) & ~is_stale] = Outcome.FORBIDDEN
@@ -128,6 +146,7 @@ def select_updates(
         stale_count=gate.stale_count,
         served=inputs.served,
         served_change=inputs.served_change,
+        copied_versions=tuple(metadata.channels.copied_versions),
         can_probe=inputs.can_probe,
         probe_trial=inputs.probe_trial,
         base_probes=base_probes,

@@ -65,6 +65,7 @@ from fedpace.ledger.records import (
 )
 from fedpace.ledger.rows import Rows
 from fedpace.ledger.settings import MAX_UPDATES_PER_VERSION
+from fedpace.ledger.step_numbers import compute_staleness
 from fedpace.ledger.updates import RESOLUTION_DTYPE, Outcome, get_role_norms
 from fedpace.model.arithmetic import Float64Array
 from fedpace.model.compact import EXACT_TOLERANCE
@@ -186,13 +187,13 @@ def plan_step(selection: Selection, parent: Checkpoint) -> StepPlan:
     parent = select_start(selection, parent, policy)
     parent = restore_training(probes, selection, parent, policy)
     context = StepContext(
-        version=selection.parent.version,
+        version=selection.get_step_number(selection.parent.version),
         elapsed_seconds=selection.time_seconds - selection.parent.time_seconds,
         max_staleness=settings.max_staleness,
         shapes=schema.parameter_shapes,
         parameters=parent.training[_get_parameter_index(schema)].copy(),
         inference_parameters=parent.inference[_get_parameter_index(schema)].copy(),
-        trials=selection.trials,
+        trials=selection.list_policy_trials(),
         is_validated=selection.is_validated,
         is_gated=selection.is_gated,
         stale_count=selection.stale_count,
@@ -206,7 +207,9 @@ def plan_step(selection: Selection, parent: Checkpoint) -> StepPlan:
     parameter_norms, statistic_norms = get_role_norms(rows)
     batch = UpdateBatch(
         device_index=rows["device_index"].astype(np.int64),
-        staleness=context.version - rows["base_version"],
+        staleness=compute_staleness(
+            selection.copied_versions, selection.parent.version, rows["base_version"]
+        ),
         sample_count=rows["sample_count"].astype(np.int64),
         # Where devices only adapt the statistics, those norms are the policy's only evidence.
         norm=(parameter_norms if parameter_norms.any() else statistic_norms).copy(),

@@ -134,6 +134,7 @@ def _summarize_updates(
         row = dict(zip(rows.dtype.names or (), values, strict=True))
         outcome = Outcome(row["outcome"])
         is_resolved = outcome is not Outcome.PENDING
+        staleness = state.metadata.get_staleness(row["base_version"], row["version"] - 1)
         summaries.append(
             UpdateSummary(
                 device_id=device_ids[row["segment"]][row["offset"]],
@@ -150,7 +151,7 @@ def _summarize_updates(
                 gap_seconds=_replace_nan(row["gap_seconds"]),
                 status=outcome.get_status(),
                 version=row["version"] if is_resolved else None,
-                staleness=row["version"] - 1 - row["base_version"] if is_resolved else None,
+                staleness=staleness if is_resolved else None,
                 weight=row["weight"] if outcome is Outcome.APPLIED else None,
                 reason=outcome.get_reason(),
             )

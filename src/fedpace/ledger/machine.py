@@ -18,6 +18,7 @@ from fedpace.ledger.rules import Rules
 from fedpace.ledger.runs import ExportEnd, RunHistory
 from fedpace.ledger.seal_pages import replace_with_page
 from fedpace.ledger.state import LedgerState, Metadata
+from fedpace.ledger.step_numbers import find_oldest_base
 from fedpace.ledger.timeline import machine as timeline
 from fedpace.ledger.updates import RESOLUTION_DTYPE, Outcome, UpdateNumbers
 from fedpace.ledger.voters import apply_voters
@@ -219,7 +220,8 @@ def _apply_publication(state: LedgerState, record: records.PublicationRecord) ->
     ):
         return False
     rows, outcomes = updates.copy_rows(numbers), resolutions["outcome"]
-    is_stale = metadata.version - rows["base_version"] > metadata.settings.max_staleness
+    staleness = metadata.compute_staleness(rows["base_version"], metadata.version)
+    is_stale = staleness > metadata.settings.max_staleness
     # Labels can change during a step. One that affects none of its updates does not void it.
     is_excluded = exclusion.find_excluded_updates(state, rows) & ~is_stale
     if (
@@ -485,6 +487,7 @@ def _publish_version(
 
 
 def _raise_minimum_base_version(metadata: Metadata) -> None:
-    metadata.minimum_base_version = max(
-        metadata.minimum_base_version, metadata.version - metadata.settings.max_staleness
+    version = find_oldest_base(
+        metadata.channels.copied_versions, metadata.version, metadata.settings.max_staleness
     )
+    metadata.minimum_base_version = max(metadata.minimum_base_version, version)

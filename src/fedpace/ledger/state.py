@@ -15,6 +15,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedpace.detection.state import Detection
+from fedpace.ledger import step_numbers
 from fedpace.ledger.clock import ClockHistory
 from fedpace.ledger.defects import Defect
 from fedpace.ledger.devices import DEVICE_DTYPE, Device, DeviceTable, compute_device_key
@@ -166,6 +167,13 @@ class Metadata(msgspec.Struct, kw_only=True, forbid_unknown_fields=True):
         candidates = {item.version: item.weights for item in items if item is not None}
         offers = {item.version: item.weights for item in self.channels.list_offers()}
         return {self.inference_version: self.inference} | candidates | offers
+
+    def get_staleness(self, base_version: int, version: int) -> int:
+        """Return the staleness of an update on `base_version` while `version` is current."""
+        return step_numbers.get_staleness(self.channels.copied_versions, version, base_version)
+
+    def compute_staleness(self, base_versions: IntegerColumn, version: int) -> IntegerColumn:
+        return step_numbers.compute_staleness(self.channels.copied_versions, version, base_versions)
 
     def get_highest_served_version(self) -> int:
         release = self.channels.release
@@ -366,12 +374,12 @@ class LedgerState:
         """Return the seconds that a device should wait before it trains; 0 means train now."""
         metadata, pace = self.metadata, self.get_pace()
         history = device.history if device else None
-        staleness = metadata.version - history.base_version if history else 0
+        staleness = metadata.get_staleness(history.base_version, metadata.version) if history else 0
         is_near_bound = 2 * staleness > metadata.settings.max_staleness
         wait_seconds = compute_wait_seconds(
             pace, history, now_seconds=now_seconds, is_near_bound=is_near_bound
         )
-        if metadata.is_paused or (history and history.base_version == metadata.version):
+        if metadata.is_paused or (history and not staleness):
             due_seconds = self._get_paced_time() - now_seconds
             # Nobody knows when enough other devices will have uploaded.
             if math.isinf(due_seconds) or (

@@ -86,7 +86,10 @@ class TrialResult(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
 
 @dataclass(frozen=True)
 class StepContext:
-    """The current version, which the step starts from."""
+    """The current version, which the step starts from.
+
+    A policy's version numbers and staleness omit the two versions that each abort publishes.
+    """
 
     version: int
     elapsed_seconds: float  # Since the current version was published.

@@ -153,7 +153,7 @@ class Receipt(msgspec.Struct, frozen=True, omit_defaults=True):
     """An acknowledgement: the update is durable.
 
     `version` is the version that applied or rejected it. `staleness` is the number of versions
-    published after `base_version` and before `version`.
+    published after `base_version` and before `version`, apart from those of aborts.
     """
 
     status: Literal["pending", "applied", "rejected"]

@@ -222,6 +222,8 @@ def _abort_release(metadata: Metadata, time_seconds: float, cause: str) -> None:
 
     add_version(version, metadata.inference, stable_version)
     add_version(version + 1, entry.inference, entry.restored_version)
+    if metadata.format_version >= 5:  # See `fedpace.ledger.step_numbers`.
+        metadata.channels.copied_versions += [version, version + 1]
     set_stable_version(metadata, Offer(version, metadata.inference, metadata.inference_scores))
     metadata.channels.last_abort = Abort(
         time_seconds, version, stable_version, aborted_version, cause

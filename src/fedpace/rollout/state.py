@@ -102,6 +102,8 @@ class Channels(msgspec.Struct, forbid_unknown_fields=True):
     trial_count: int = 0
     # From format 5 on; see `fedpace.serving.step_inputs.observe_served_weights`.
     served_change: ServedChange | None = None
+    # From format 5 on: the two versions of every abort, in order. Receipts need them for ever.
+    copied_versions: list[int] = []
 
     def list_offers(self) -> list[Offer]:
         offers = self.accepted, self.release.offer if self.release else None

@@ -7,8 +7,8 @@ import numpy as np
 from numpy.typing import NDArray
 from prometheus_client import Histogram
 
-from fedpace.ledger.records import VersionEntry
 from fedpace.ledger.rows import Rows
+from fedpace.ledger.state import Metadata
 from fedpace.ledger.updates import Outcome
 from fedpace.policy.admission import JobAdmission
 from fedpace.protocol.admin_messages import DELAY_BUCKETS, RecentRefusal
@@ -54,10 +54,10 @@ class Activity:
         if HTTP_STATUS[refusal.reason] not in RETRYABLE_STATUSES:
             self.delay_refusal_counts[bisect_right(_DELAY_BOUNDS, delay_seconds)] += 1
 
-    def record_publication(self, entry: VersionEntry, rows: Rows) -> None:
-        """`rows` are the updates that `entry` resolved."""
+    def record_publication(self, metadata: Metadata, rows: Rows) -> None:
+        """`rows` are the updates that the current version resolved."""
         applied = rows["base_version"][rows["outcome"] == Outcome.APPLIED.value]
         base_versions = applied[-_RECENT_UPDATE_COUNT:]
         indexes = (self._update_count + np.arange(len(base_versions))) % _RECENT_UPDATE_COUNT
-        self._staleness[indexes] = entry.version - 1 - base_versions
+        self._staleness[indexes] = metadata.compute_staleness(base_versions, metadata.version - 1)
         self._update_count += len(base_versions)

@@ -24,9 +24,26 @@ _CAUSE_LAG_SECONDS = {
 _RATE_LIMIT_REQUEST_COUNT, _RATE_LIMIT_WINDOW_SECONDS = 500, 30.0
 
 
+class _VersionNumbers:
+    """The two versions of an abort count as no staleness."""
+
+    def __init__(self, evidence: Evidence) -> None:
+        self._abort_versions = [row.version for row in evidence.history.versions if row.is_abort]
+
+    def count_steps(self, base_version: int, version: int) -> int:
+        copied = (number + offset for number in self._abort_versions for offset in (0, 1))
+        return version - base_version - sum(base_version < item <= version for item in copied)
+
+    def find_oldest_base(self, version: int, max_staleness: int) -> int:
+        base_version = version - max_staleness
+        while self.count_steps(base_version - 1, version) <= max_staleness:
+            base_version -= 1
+        return base_version
+
+
 def check_staleness_bound(evidence: Evidence) -> Verdict:
     """11. No applied update exceeds the bound that the operator had set at application."""
-    verdict = Verdict()
+    verdict, numbers = Verdict(), _VersionNumbers(evidence)
     rollbacks = [
         row.version for row in evidence.history.versions if row.restored_version is not None
     ]
@@ -35,7 +52,7 @@ def check_staleness_bound(evidence: Evidence) -> Verdict:
         last_rollback = max((number for number in rollbacks if number <= version), default=0)
         for row in rows:
             verdict.require(
-                row.staleness == version - 1 - row.base_version <= bound
+                row.staleness == numbers.count_steps(row.base_version, version - 1) <= bound
                 and row.base_version >= last_rollback,
                 "an applied update exceeds max_staleness or precedes a rollback",
                 row,
@@ -60,8 +77,12 @@ class _ReasonOracle:
         self._evidence = evidence
         rows = evidence.history.versions
         self._versions = [row.version for row in rows]
+        numbers = _VersionNumbers(evidence)
         minimums = [
-            row.version - (row.max_staleness if row.restored_version is None else 0) for row in rows
+            numbers.find_oldest_base(row.version, row.max_staleness)
+            if row.restored_version is None
+            else row.version
+            for row in rows
         ]
         self._minimum_base_versions = list(itertools.accumulate(minimums, max))
         # A new bound also applies to the version that is current when it is set.

@@ -68,7 +68,9 @@ def observe_version(metadata: Metadata, timeline: Timeline, rows: Rows) -> None:
         metadata,
         timeline,
         **updates.sum_speeds(timeline, rows, is_applied, metadata.format_version)._asdict(),
-        staleness_counts=updates.count_staleness(applied, entry.version),
+        staleness_counts=updates.count_staleness(
+            metadata.compute_staleness(applied["base_version"], entry.version - 1)
+        ),
         abnormal_count=updates.track_suspects(timeline, trained, entry.version, applied_count),
     )
 
@@ -180,7 +182,8 @@ def _add_refusals(metadata: Metadata, timeline: Timeline, record: RefusalRecord)
     if (
         metadata.format_version >= 3
         and Reason.TOO_STALE in reason_counts
-        and metadata.version - metadata.minimum_base_version >= metadata.settings.max_staleness
+        and metadata.get_staleness(metadata.minimum_base_version, metadata.version)
+        >= metadata.settings.max_staleness
     ):
         timeline.stale_count += reason_counts[Reason.TOO_STALE]
         timeline.stale_time_seconds = record.time_seconds

@@ -83,8 +83,8 @@ def sum_speeds(
     )
 
 
-def count_staleness(applied: Rows, version: int) -> dict[int, int]:
-    counts = np.bincount(np.frexp(version - 1 - applied["base_version"])[1]).tolist()
+def count_staleness(staleness: NDArray[np.int64]) -> dict[int, int]:
+    counts = np.bincount(np.frexp(staleness)[1]).tolist()
     return {bit_length: count for bit_length, count in enumerate(counts) if count}
 
 

@@ -144,7 +144,7 @@ class DeviceApi:
                 f"this device has no accepted update for base_version={base_version}",
                 state.version,
             )
-        receipt = build_receipt(row, state.version)
+        receipt = build_receipt(row, state)
         await self._replica.confirm_applied_records()
         return build_json_response(receipt)
 

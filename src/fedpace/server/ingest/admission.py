@@ -124,7 +124,7 @@ class Admission:
         self._spool.discard_superseded_entries(header.device_id, base_version)
         if base_version != header.base_version or device.last_update < state.updates.first_number:
             return None
-        receipt = build_receipt(state.updates.get_row(device.last_update), state.version)
+        receipt = build_receipt(state.updates.get_row(device.last_update), state)
         return receipt if receipt.digest == header.digest.hex() else None
 
     def _record_refusal(self, refusal: tuple[str, int, Reason]) -> None:
@@ -159,7 +159,7 @@ class Admission:
                 now_seconds = self._replica.clock.get_time()
                 error.minimum_retry_seconds = compute_pause_wait(state.metadata, now_seconds)
             raise error
-        receipt = build_receipt(row, version)
+        receipt = build_receipt(row, state)
         if receipt.digest != upload.digest.hex():
             raise RefusedError(
                 Reason.CONFLICT,

@@ -36,7 +36,8 @@ def build_pending_receipt(base_version: int, digest: bytes, current_version: int
     return Receipt("pending", base_version, digest.hex(), current_version, "check_in")
 
 
-def build_receipt(row: np.void, current_version: int) -> Receipt:
+def build_receipt(row: np.void, state: LedgerState) -> Receipt:
+    current_version = state.version
     fields: Any = row.item()
     _, base_version, digest, outcome, version, weight = fields[:6]
     if outcome == Outcome.PENDING:
@@ -48,7 +49,7 @@ def build_receipt(row: np.void, current_version: int) -> Receipt:
         current_version,
         "check_in",
         version=version,
-        staleness=version - 1 - base_version,
+        staleness=state.metadata.get_staleness(base_version, version - 1),
         weight=weight if outcome == Outcome.APPLIED else None,
         reason=Outcome(outcome).get_reason(),
     )

@@ -452,7 +452,7 @@ class Replica:
                 if self.incarnation:  # Before that, this node replays old records.
                     self.last_step_seconds = max(self.clock.get_time() - entry.time_seconds, 0.0)
                 rows = self.state.updates.copy_rows(decode_resolutions(record)[0])
-                self._activity.record_publication(entry, rows)
+                self._activity.record_publication(self.state.metadata, rows)
             case records.SealRecord(seal=seal):
                 self._unsealed_records = [
                     item for item in self._unsealed_records if item[0] > seal.sequence

@@ -75,7 +75,7 @@ class ReportCollector:
             if row is None:
                 break
             base_version = int(row["previous_base_version"])
-            receipts.append(await self._describe_receipt(build_receipt(row, state.version)))
+            receipts.append(await self._describe_receipt(build_receipt(row, state)))
         answers = (await self._query_refusals(device_id)).values()
         refusals = [refusal for answer in answers for refusal in answer or []]
         key = compute_device_key(device_id)
