@@ -6,6 +6,7 @@ import pytest
 
 from fedpace.ledger.records import decode_value, encode_value
 from fedpace.serving.census import coverage, panel, sampling
+from fedpace.serving.census.absence import is_absence_suspected
 from fedpace.serving.census.state import MAX_PANEL_COUNT, Census, Trait
 from tests.support.census_fleet import HOUR, CensusFleet
 
@@ -27,6 +28,28 @@ def test_absence_lasts_from_soon_after_a_regional_outage_until_its_end(device_co
     fleet.run(1)
     assert not fleet.run(2).any()
     assert 9 * HOUR < fleet.census.return_seconds < 10 * HOUR
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_small_region_is_suspected_until_its_absence_is_certain(seed):
+    fleet = start_fleet(100, 0.1, seed)
+    assert not is_absence_suspected(fleet.census)
+    fleet.is_offline = fleet.is_region
+    assert not fleet.run(0.2).any()
+    while fleet.census.absence is None:
+        assert is_absence_suspected(fleet.census)
+        fleet.run(1 / 30)
+
+
+def test_validators_without_a_job_leave_room_in_the_panel():
+    census, keys = Census(), np.random.default_rng(0).integers(-(2**63), 2**63, 30_000).tolist()
+    for index, key in enumerate(keys):
+        if panel.needs_profile(census, key, "", True, has_job=index % 10 == 0):
+            panel.record_profile(census, key, "", True, 0.0, has_job=index % 10 == 0)
+    rows = panel.get_rows(census)
+    assert np.count_nonzero(~panel.has_trait(rows, Trait.AWAITS_JOB)) == 3000
+    count = panel.count_devices(census, panel.has_trait(rows, Trait.VALIDATES))
+    assert count == pytest.approx(len(keys), rel=0.1)
 
 
 @pytest.mark.parametrize("share", [0.3, 0.8])

@@ -2,9 +2,11 @@
 
 import asyncio
 
+from fedpace.deployment.version_check import check_node_version
 from fedpace.extents.config import StorageConfig
 from fedpace.ledger.records import JobBatchRecord, JobRecord, decode_record
 from fedpace.server.api.validation import ValidationService
+from fedpace.server.stale_data.admin_state import EXPORT_DEVICE_ID
 from fedpace.serving.census import panel
 from tests.support.extent_cluster import ExtentCluster
 from tests.support.maintained_cluster import MaintainedCluster
@@ -32,6 +34,15 @@ def test_node_logs_the_check_in_of_a_waiting_panel_device(start_cluster):
     assert get_contact_count() == 1
     assert device.check_in()["action"] == "wait"
     wait_until(lambda: get_contact_count() == 2)
+
+
+def test_commands_do_not_enter_the_census(start_cluster):
+    connection = start_cluster(settings=[*IMMEDIATE_PUBLICATION, "validation.probes=on"]).connection
+    check_node_version(connection)
+    assert RawDevice(connection, EXPORT_DEVICE_ID).check_in()["action"] == "train"
+    assert get_admin_json(connection, "metadata")["serving"]["first_device_seconds"] is None
+    RawDevice(connection).check_in()
+    assert get_admin_json(connection, "metadata")["serving"]["first_device_seconds"] is not None
 
 
 async def test_concurrent_jobs_and_barriers_share_one_append(tmp_path, monkeypatch):

@@ -95,8 +95,7 @@ def test_known_cohort_of_one_percent_withholds_a_candidate():
 
 
 @pytest.mark.parametrize(
-    "absurd_losses",
-    [(1e30, 1e30), (1e30, 0.5), (0.5, math.nan), (-1.0, -2.0), (2.0, 2.0), (9.0, 0.1), (0.1, 9.0)],
+    "absurd_losses", [(1e30, 1e30), (1e30, 0.5), (-1.0, -2.0), (2.0, 2.0), (999.0, 999.0)]
 )
 @pytest.mark.parametrize("ratio", [0.97, 1.03])
 def test_a_fifth_of_absurd_validators_changes_no_outcome(ratio, absurd_losses):
@@ -109,6 +108,66 @@ def test_a_fifth_of_absurd_validators_changes_no_outcome(ratio, absurd_losses):
     driver.check_in(FLEET[0])
     driver.run_fleet(HOUR, version_seconds=120)
     assert (driver.metadata.inference_version > 0) == (ratio < 1)
+
+
+class MinorityDriver(GateDriver):
+    """One device in `modulus` reports `get_losses()`, and the others `ratio` as the change."""
+
+    def __init__(self, get_losses, modulus, ratio, validators=FLEET, **options):
+        super().__init__(validators, build_loss(lambda _: ratio), **options)
+        self._get_losses, self._minority = get_losses, set(validators[::modulus])
+        self.check_in(validators[0])
+        self.run_fleet(HOUR, version_seconds=120)
+
+    def compute_losses(self, validator, trial):
+        is_member = validator in self._minority
+        return self._get_losses() if is_member else super().compute_losses(validator, trial)
+
+
+@pytest.mark.parametrize("ratio", [0.97, 1.03])
+@pytest.mark.parametrize(
+    "losses",
+    [(0.5, math.nan), (0.5, 1e9), (1e9, math.inf), (0.1, 9.0), (-2.5, 0.5), (-1.0, math.nan)],
+)
+def test_equal_or_non_finite_harm_to_a_fifth_of_the_fleet_is_withheld(losses, ratio):
+    assert MinorityDriver(lambda: losses, 5, ratio).served_versions == [0]
+
+
+def test_one_non_finite_loss_outweighs_the_large_gains_of_a_small_fleet():
+    driver = MinorityDriver(lambda: (1.0, math.nan), 20, 0.1, FLEET[:20])
+    assert {decision.reason for decision in driver.gate.decisions} == {"worse"}
+
+
+def test_losses_that_fail_at_random_for_either_model_do_not_hold_gains():
+    generator = random.Random(0)
+    driver = MinorityDriver(lambda: generator.sample([1.0, math.nan], 2), 5, 0.7)
+    assert driver.metadata.inference_version > 0
+
+
+@pytest.mark.parametrize("losses", [(9.0, 0.1), (0.1, 9.0), (0.0, 0.0)])
+def test_equal_reports_count_like_nearly_equal_ones(losses):
+    generator = random.Random(0)
+    equal, distinct = (
+        MinorityDriver(lambda n=noise: [x + n * generator.random() for x in losses], 5, 1.03)
+        for noise in (0.0, 1e-9)
+    )
+    first, second = equal.gate.decisions[0], distinct.gate.decisions[0]
+    assert (first.reason, first.report_count) == (second.reason, second.report_count)
+    assert first.candidate_loss == pytest.approx(second.candidate_loss)
+
+
+@pytest.mark.parametrize("losses", [(0.5, math.nan), (0.1, 9.0)])
+def test_format_4_discards_equal_and_non_finite_reports(losses):
+    assert MinorityDriver(lambda: losses, 5, 0.97, format_version=4).served_versions != [0]
+
+
+@pytest.mark.parametrize("online_count", [20, 19])
+def test_small_fleet_decides_after_its_losses_have_fallen(online_count):
+    driver = GateDriver(FLEET[:20], build_loss(lambda _: 1.3))
+    assert driver.run_trial().reason == "worse"
+    driver.validators = FLEET[:online_count]
+    driver.get_loss = lambda _, version: 0.2 if version else 0.4
+    assert driver.run_trial(2 * HOUR).reason == "accepted"
 
 
 def test_minority_with_plausible_false_gains_cannot_serve_a_regression():

@@ -2,6 +2,7 @@
 
 import pytest
 
+from benchmarks.unlabelled_outage import measure_outage
 from fedpace.serving.check_ins import build_job_record
 from fedpace.serving.hold import get_hold
 from tests.serving.test_probes import ProbedFleet
@@ -46,6 +47,13 @@ def test_region_is_not_forgotten_before_the_census_notices_its_outage(cohort):
     driver, region = start_outage(cohort)
     driver.run_fleet(3000, check_in_seconds=1, version_seconds=60)
     assert compute_peak_ratio(driver, driver.validators + region) <= 1.05
+
+
+def test_unlabelled_region_of_a_tenth_is_not_forgotten():
+    """The check-ins drop too little for `check_in_drop`."""
+    row = measure_outage("forecaster", 40_000, 7, True, 1.0, 0.1, duration_hours=1.3)
+    assert row["final_loss"] < 0.02
+    assert row["peak_ratio"] <= 1.05
 
 
 def test_departed_cohort_is_named_and_awaited_for_an_hour():

@@ -15,8 +15,8 @@ from fedpace.deployment.sources import (
 from fedpace.errors import InputError
 from fedpace.model.files import load_model, save_model, validate_export_path
 from fedpace.model.schema import ModelSchema, Vector
+from fedpace.server.stale_data.admin_state import EXPORT_DEVICE_ID
 
-_DEVICE_ID = "fedpace-model-export"
 _DEADLINE_SECONDS = 15.0
 
 
@@ -53,7 +53,7 @@ def _download_version(
         with suppress(InputError):
             version = asyncio.run(_get_stable_version(connection))
     with create_gateway_client(
-        connection, _DEVICE_ID, deadline_seconds=_DEADLINE_SECONDS
+        connection, EXPORT_DEVICE_ID, deadline_seconds=_DEADLINE_SECONDS
     ) as client:
         if version is None:
             check_in = client.check_in()

@@ -11,11 +11,13 @@ from fedpace.rollout.exclusion import find_excluded_updates
 from fedpace.serving.census import check_in_rate, panel
 from fedpace.serving.census.machine import MAX_SKETCH_COUNT, record_presence, record_version
 from fedpace.serving.census.sketch import SKETCH_SIZE
-from fedpace.serving.census.state import MAX_PANEL_COUNT
+from fedpace.serving.census.state import MAX_PANEL_COUNT, Trait
+from fedpace.serving.formats import is_format_4
 
 # `offset` counts from the record's `first_update`.
 SKETCH_DTYPE = np.dtype([("offset", "<u4"), ("sketch", "i1", SKETCH_SIZE)])
 _ASSUMED_JOB_RATE = 1.0  # Per second, if the policy sets no limit.
+_PRESENCE_RATIO = 8  # The most logged check-ins per job of the fleet.
 
 
 def select_sketched_numbers(
@@ -40,6 +42,7 @@ def record_updates(state: LedgerState, record: PublicationRecord, rows: Rows) ->
         rows["arrival_time_seconds"],
         rows["delay_seconds"],
         np.isfinite(rows["training_loss"]),
+        0 if is_format_4(state.metadata) else Trait.UNDECLARED.value,
     )
     numbers, sketches = decode_sketches(record)
     record_version(
@@ -74,14 +77,15 @@ def find_presence_key(state: LedgerState, device_id: str, now_seconds: float) ->
     """Return the key to log for a device that is told to wait, or None.
 
     In a large fleet, a device gets a job only every few days, so its updates alone would show an
-    outage too late. The logged check-ins are at most as frequent as the fleet's jobs.
+    outage too late.
     """
     metadata, key = state.metadata, compute_device_key(device_id)[0]
     if metadata.is_paused or (row := panel.find_row(metadata.census, key)) is None:
         return None
     job_rate = metadata.settings.scheduling.get_job_rate(state.get_current_entry().pace)
     elapsed_seconds = now_seconds - row["seen_seconds"]
-    return key if elapsed_seconds * (job_rate or _ASSUMED_JOB_RATE) >= MAX_PANEL_COUNT else None
+    max_rate = _PRESENCE_RATIO * (job_rate or _ASSUMED_JOB_RATE)
+    return key if elapsed_seconds * max_rate >= MAX_PANEL_COUNT else None
 
 
 def _get_keys(state: LedgerState, rows: Rows) -> panel.Integers:

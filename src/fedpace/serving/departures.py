@@ -15,8 +15,14 @@ from fedpace.protocol.labels import LabelSet
 from fedpace.rollout.label_table import SHARD_COUNT
 from fedpace.rollout.membership import can_validate_for_gate
 from fedpace.serving.census import panel
-from fedpace.serving.census.absence import has_cohort_departed, list_departures
+from fedpace.serving.census.absence import (
+    has_cohort_departed,
+    has_enough_contacts,
+    is_absence_suspected,
+    list_departures,
+)
 from fedpace.serving.census.check_in_rate import is_drop_current
+from fedpace.serving.formats import is_format_4
 from fedpace.serving.groups import GROUP_REPORT_COUNT
 from fedpace.serving.review import Review, get_departure_seconds
 from fedpace.serving.state import Comparison, HoldCause
@@ -26,6 +32,7 @@ _MISSED_COUNT = 4  # Expected contacts of a group. Chance explains none with a p
 # A fleet can have 1,000 labels, and each is a chance for a false alarm. Rarer ones do not count.
 _MIN_LABEL_COUNT, _MIN_LABEL_SHARE = 12, 0.05
 _PANEL_CONTACT_COUNT = 2048  # They must reach back beyond the time that the census needs.
+_MAX_PRESENCE_RATIO = 0.5  # Of `report_timeout_seconds`: the longest wait for contacts.
 
 
 class _Contact(NamedTuple):
@@ -46,12 +53,40 @@ def has_check_in_drop(metadata: Metadata) -> bool:
     )
 
 
+def is_outage_suspected(metadata: Metadata) -> bool:
+    return (
+        not is_format_4(metadata)
+        and metadata.settings.validation.absence_timeout_seconds > 0
+        and is_absence_suspected(metadata.census)
+    )
+
+
+def needs_contacts(metadata: Metadata, since_seconds: float) -> bool:
+    """Return whether an outage may have started before `since_seconds`, and not show yet."""
+    settings = metadata.settings.validation
+    max_seconds = _MAX_PRESENCE_RATIO * settings.report_timeout_seconds
+    return (
+        not is_format_4(metadata)
+        and settings.absence_timeout_seconds > 0
+        and metadata.time_seconds - since_seconds < max_seconds
+        and not has_enough_contacts(metadata.census, since_seconds)
+    )
+
+
 def defer_acceptance(state: LedgerState, trial: Comparison, review: Review) -> None:
     """Withhold an accepted candidate while a group is missing. Only a validation can await it."""
     if review.reason != DecisionReason.ACCEPTED:
         return
     if has_check_in_drop(state.metadata):
         review.reason = DecisionReason.CANCELLED
+        return
+    if not trial.is_confirmation and needs_contacts(state.metadata, trial.start_time_seconds):
+        review.reason = None
+        return
+    if is_outage_suspected(state.metadata):
+        is_overdue = trial.start_time_seconds < _get_earliest_seconds(state)
+        review.reason = DecisionReason.CANCELLED if is_overdue else None
+        review.wait_cause = HoldCause.ABSENT_DEVICES
         return
     contacts, trial_counts = [], Counter[str]()
     is_validation = trial.evidence == Evidence.VALIDATION
@@ -70,7 +105,7 @@ def defer_acceptance(state: LedgerState, trial: Comparison, review: Review) -> N
 
 def has_group_departed(state: LedgerState, candidate_version: int = -1) -> bool:
     """Judge by the census's latest contacts, which also continue between trials."""
-    if has_check_in_drop(state.metadata):
+    if has_check_in_drop(state.metadata) or is_outage_suspected(state.metadata):
         return True
     census = state.metadata.census
     entry = state.versions.get(candidate_version)

@@ -59,6 +59,7 @@ class LossChange(NamedTuple):
     pessimistic: Mean
     unlimited_served_loss: float
     concentration: float = 1.0  # Of paired losses: the result of `_compute_concentration`.
+    has_failures: bool = False  # More reports are non-finite for the candidate than when served.
 
 
 class SlopeChange(NamedTuple):
@@ -117,9 +118,14 @@ def compute_quantile(
     return next(value for (value, _), total in zip(ordered, totals, strict=True) if total >= limit)
 
 
-def estimate_paired_losses(pairs: Sequence[LossPair], known_loss: float = 0.0) -> LossChange:
-    """`pairs` holds at least one validation report. `known_loss` is a plausible magnitude."""
-    pairs = _select_plausible_pairs(pairs, known_loss)
+def estimate_paired_losses(
+    pairs: Sequence[LossPair], known_loss: float = 0.0, *, is_format_4: bool = False
+) -> LossChange:
+    """Estimate the fleet's mean loss from at least one validation report.
+
+    `known_loss` is a plausible magnitude.
+    """
+    pairs = _select_plausible_pairs(pairs, known_loss, is_format_4=is_format_4)
     weights = [pair.weight for pair in pairs]
     differences = [pair.candidate - pair.served for pair in pairs]
     magnitudes = [max(abs(pair.served), abs(pair.candidate)) for pair in pairs]
@@ -145,7 +151,13 @@ def estimate_paired_losses(pairs: Sequence[LossPair], known_loss: float = 0.0) -
         _cut_gains(differences, weights),
         compute_mean(served_losses, weights).value,
         _compute_concentration(magnitudes),
+        not is_format_4 and count_failures(pairs) > 0,
     )
+
+
+def count_failures(pairs: Sequence[LossPair]) -> int:
+    """Return the non-finite losses of the candidate, less those of the served weights."""
+    return sum((pair.candidate == MAX_LOSS) - (pair.served == MAX_LOSS) for pair in pairs)
 
 
 def estimate_arm_losses(
@@ -335,19 +347,54 @@ def _compute_absurd_limit(losses: Sequence[float], known_loss: float = 0.0) -> f
     return limit
 
 
-def _select_plausible_pairs(pairs: Sequence[LossPair], known_loss: float) -> Sequence[LossPair]:
-    """Drop huge and constant losses, and error codes. What most reports share is no defect."""
+def _select_plausible_pairs(
+    pairs: Sequence[LossPair], known_loss: float, *, is_format_4: bool
+) -> Sequence[LossPair]:
+    """Drop huge losses and error codes. What most reports share is no defect.
+
+    A defect of a device affects either model, so a surplus of huge candidate losses is harm.
+    """
     served_limit = _compute_absurd_limit([pair.served for pair in pairs], known_loss)
     limit = max(_compute_absurd_limit([pair.candidate for pair in pairs]), served_limit)
-    # A log-likelihood can be negative, but is not a whole number, and differs between reports.
+    harmed = set() if is_format_4 else _select_harmed_pairs(pairs, served_limit, limit)
+    # A log-likelihood can be negative, but is not a whole number, and differs between the models.
     negatives = {loss for pair in pairs for loss in pair[1:] if loss < 0}
-    codes = {loss for loss in negatives if len(negatives) == 1 or loss == math.floor(loss)}
+    is_single = len(negatives) == 1 and (is_format_4 or any(pair.candidate < 0 for pair in pairs))
+    codes = {loss for loss in negatives if is_single or loss == math.floor(loss)}
     counts = Counter(pair[1:] for pair in pairs)
+    # A large constant changes no difference, but would widen every relative tolerance.
+    max_constant = _INFLUENCE_RATIO * compute_quantile([abs(pair.served) for pair in pairs], 0.5)
+
+    def has_plausible_size(pair: LossPair) -> bool:
+        return (abs(pair.served) <= served_limit and abs(pair.candidate) <= limit) or pair in harmed
+
+    def is_measured(pair: LossPair) -> bool:
+        if is_format_4:
+            return pair.served != pair.candidate and counts[pair[1:]] == 1
+        return pair.served != pair.candidate or abs(pair.served) <= max_constant
+
     for is_plausible in (
-        lambda pair: abs(pair.served) <= served_limit and abs(pair.candidate) <= limit,
-        lambda pair: codes.isdisjoint(pair[1:]),
-        lambda pair: pair.served != pair.candidate and counts[pair[1:]] == 1,
+        has_plausible_size,
+        lambda pair: codes.isdisjoint(pair[1:]) or pair in harmed,
+        is_measured,
     ):
         if 2 * len(selected := list(filter(is_plausible, pairs))) > len(pairs):
             pairs = selected
     return pairs
+
+
+def _select_harmed_pairs(
+    pairs: Sequence[LossPair], served_limit: float, limit: float
+) -> set[LossPair]:
+    """Return the pairs whose loss is huge only for the candidate, if they outweigh the opposite."""
+    harmed = [
+        pair
+        for pair in pairs
+        if pair.candidate > max(limit, pair.served)
+        and (abs(pair.served) <= served_limit or pair.candidate == MAX_LOSS)
+    ]
+    repaired = [
+        pair.served for pair in pairs if pair.served > served_limit and pair.candidate <= limit
+    ]
+    is_harm = math.fsum(pair.candidate for pair in harmed) > math.fsum(repaired)
+    return set(harmed) if is_harm else set()

@@ -37,6 +37,7 @@ class FleetView(NamedTuple):
     max_delay_seconds: float  # Nearly all finished jobs were shorter.
     long_delay_seconds: float  # Infinity if the delays are all similar or short.
     long_delay_share: float  # Of the fleet: the devices with that delay, and the unknown ones.
+    are_validators_biased: bool = False  # Whether a test has found that they have other data.
 
 
 def describe_fleet(census: Census, now_seconds: float, max_gap_seconds: float) -> FleetView:
@@ -66,8 +67,8 @@ def describe_fleet(census: Census, now_seconds: float, max_gap_seconds: float) -
     device_count = max(unknown_count + len(delays), 1)
     can_validate = panel.has_trait(rows, Trait.VALIDATES)
     return FleetView(
-        known_validator_count=_count_true(can_validate),
-        validator_count=_count_true(can_validate & (is_online | ~has_uploaded)),
+        known_validator_count=panel.count_devices(census, can_validate),
+        validator_count=panel.count_devices(census, can_validate & (is_online | ~has_uploaded)),
         has_losses=coverage.represents_fleet(census, Trait.REPORTS_LOSS),
         loss_share=_count_true(panel.has_trait(rows, Trait.REPORTS_LOSS))
         / max(_count_true(has_uploaded), 1),
@@ -86,6 +87,7 @@ def describe_fleet(census: Census, now_seconds: float, max_gap_seconds: float) -
         max_delay_seconds=max_seconds,
         long_delay_seconds=long_delay_seconds,
         long_delay_share=(_count_true(delays >= long_delay_seconds) + unknown_count) / device_count,
+        are_validators_biased=coverage.is_biased(census, Trait.VALIDATES),
     )
 
 

@@ -24,7 +24,7 @@ from fedpace.serving.state import (
     ServingGate,
 )
 
-MAJORITY_GROUP = "majority"
+MAJORITY_GROUP, VALIDATOR_GROUP = "majority", "validators"
 COHORT_PREFIX = "cohort:"
 _OTHER_COHORTS, MAX_COHORT_COUNT = "cohort:*", 16
 # The longest latency of each speed class, as multiples of `report_timeout_seconds`.
@@ -58,14 +58,17 @@ def get_loss_pair(weight: float, observation: Observation) -> LossPair:
 
 
 def estimate_groups(
-    invitations: Iterable[Invitation], settings: ValidationSettings
+    invitations: Iterable[Invitation], settings: ValidationSettings, *, is_format_4: bool
 ) -> dict[str, Estimate]:
     pairs: defaultdict[str, list[LossPair]] = defaultdict(list)
     for item in invitations:
         if item.observation is not None:
             for name in _list_groups(item, item.observation, settings):
                 pairs[name].append(get_loss_pair(1.0, item.observation))
-    return {name: estimate_paired_losses(pairs[name]).estimate for name in sorted(pairs)}
+    return {
+        name: estimate_paired_losses(pairs[name], is_format_4=is_format_4).estimate
+        for name in sorted(pairs)
+    }
 
 
 def is_significantly_worse(estimate: Estimate, tolerance: float) -> bool:
@@ -108,11 +111,24 @@ def find_repaying_groups(
     return {
         name
         for name, estimate in estimates.items()
-        if (history := gate.groups.get(name)) is not None
-        and estimate.candidate_loss < overall.candidate_loss
+        if estimate.candidate_loss < overall.candidate_loss
         and 0 < estimate.difference < -overall.difference
-        and _sum_changes(history, estimate)[0] < _KEPT_GAIN_SHARE * history.best_change
+        and keeps_gains(gate, name, estimate)
     }
+
+
+def keeps_gains(gate: ServingGate, name: str, estimate: Estimate) -> bool:
+    """Return whether the group would keep most of its accepted gains."""
+    history = gate.groups.get(name)
+    return history is not None and (
+        _sum_changes(history, estimate)[0] < _KEPT_GAIN_SHARE * history.best_change
+    )
+
+
+def exceeds_lowest_loss(gate: ServingGate, name: str, estimate: Estimate, tolerance: float) -> bool:
+    """Return whether the group would end over `tolerance` above its lowest accepted loss."""
+    history = gate.groups.get(name) or GroupHistory(0.0)
+    return _sum_changes(history, estimate)[0] > history.best_change + tolerance
 
 
 def list_unclear_cohorts(

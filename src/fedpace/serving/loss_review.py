@@ -12,8 +12,9 @@ from fedpace.ledger.records import Decision, DecisionReason, Evidence
 from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.rollout.channels import is_staged
 from fedpace.serving import requests
-from fedpace.serving.departures import has_group_departed, is_batch_served
+from fedpace.serving.departures import has_group_departed, is_batch_served, needs_contacts
 from fedpace.serving.estimates import compute_quantile
+from fedpace.serving.formats import is_format_4
 from fedpace.serving.history import append_decision
 from fedpace.serving.loss_level import (
     compute_level_error,
@@ -100,7 +101,10 @@ def review_losses(state: LedgerState, *, has_lagging_statistics: bool) -> None:
         gate.queue, gate.queued_seconds = [], now_seconds + wait_seconds
         return
     queue = [item for item in gate.queue if item.candidate.version > metadata.inference_version]
-    covered_count = sum(item.loss_count >= _LATER_LOSS_COUNT for item in queue)
+    covered_count = sum(
+        item.loss_count >= _LATER_LOSS_COUNT and not needs_contacts(metadata, item.time_seconds)
+        for item in queue
+    )
     gate.queue = queue[max(covered_count - 1, 0) :]
     is_permitted = now_seconds < gate.trust_end_seconds and is_rise_excluded(gate.loss_level)
     if (
@@ -110,8 +114,12 @@ def review_losses(state: LedgerState, *, has_lagging_statistics: bool) -> None:
         and not has_group_departed(state, gate.queue[0].candidate.version)
     ):
         _serve_candidate(metadata, gate.queue.pop(0).candidate)
+        is_served = gate.candidate and gate.candidate.weights.digest == metadata.inference.digest
+        if is_served and not is_format_4(metadata):
+            gate.candidate = None
     if gate.candidate is not None and len(gate.queue) < _MAX_QUEUE_LENGTH and _is_due(metadata):
-        gate.queue.append(QueuedCandidate(gate.candidate))
+        time_seconds = 0.0 if is_format_4(metadata) else now_seconds
+        gate.queue.append(QueuedCandidate(gate.candidate, time_seconds=time_seconds))
         gate.queued_seconds = now_seconds
 
 
@@ -141,6 +149,7 @@ def _can_use_losses(metadata: Metadata) -> bool:
         and not is_staged(metadata)
         and requests.has_default_policy(metadata)
         and requests.select_evidence(metadata) == Evidence.PROBES
+        and not requests.needs_confirmation(metadata)
     )
 
 

@@ -21,16 +21,17 @@ from fedpace.ledger.updates import RESOLUTION_DTYPE, Outcome, get_role_norms
 from fedpace.serving import budget, groups, loss_review, requests, trials, usage
 from fedpace.serving.census import panel
 from fedpace.serving.estimates import limit_loss
+from fedpace.serving.formats import is_format_4
 from fedpace.serving.hook import has_valid_verdict, record_evaluation
 from fedpace.serving.state import (
     INITIAL_STRICTNESS,
     MAX_STRICTNESS,
     Candidate,
+    Comparison,
     GroupHistory,
     Invitation,
     LossLevel,
     Observation,
-    ServingGate,
     get_invitation_key,
     get_probe_key,
 )
@@ -67,6 +68,8 @@ def apply_publication(state: LedgerState, record: PublicationRecord, rows: Rows)
         # The candidates until the group's return will have forgotten it.
         trials.cancel_trial(metadata)
         gate.strictness, gate.slope_scale = MAX_STRICTNESS, None
+    if gate.trial is not None and not is_format_4(metadata):
+        _cancel_outdated_trial(metadata, gate.trial)
     for evidence in (Evidence.VALIDATION, Evidence.PROBES):
         trials.review_trial_if_due(state, evidence)
     if not metadata.settings.evaluation.hook:
@@ -78,6 +81,14 @@ def apply_publication(state: LedgerState, record: PublicationRecord, rows: Rows)
             trials.start_trial_if_due(metadata, Evidence.PROBES)
             trials.review_trial_if_due(state, Evidence.PROBES)
     _update_step_inputs(state)
+
+
+def _cancel_outdated_trial(metadata: Metadata, trial: Comparison) -> None:
+    """A validation outlasts a doubt about its devices, so that a wavering census ends no trial."""
+    if trial.evidence != requests.select_evidence(metadata) and (
+        trial.evidence == Evidence.PROBES or not requests.has_validators(metadata)
+    ):
+        trials.cancel_trial(metadata)
 
 
 def offer_candidate(metadata: Metadata, candidate: Candidate) -> None:
@@ -121,7 +132,7 @@ def apply_settings(state: LedgerState, previous: Settings) -> None:
     if metadata.settings.policy.name != previous.policy.name:
         gate.loss_level, gate.trust_end_seconds = LossLevel(), 0.0
     if settings.mode == "off" or not requests.has_validators(metadata):
-        _forget_validators(gate)
+        gate.forget_validators()
     if settings.max_regression_ratio != previous.validation.max_regression_ratio:
         groups.reset_accepted_changes(gate)
     gate.next_evidence = requests.select_evidence(metadata)
@@ -165,7 +176,7 @@ def apply_request(state: LedgerState, record: ValidationRequestRecord) -> bool:
     ):
         return False
     metadata.time_seconds, gate.silence_seconds = now_seconds, gate.silence_seconds or 0.0
-    _record_profile(metadata, device_id, cohort, True)
+    _record_profile(metadata, device_id, cohort, True, has_job=is_format_4(metadata))
     if gate.trial and (lost := requests.find_lost_invitation(gate.trial, device_id)):
         lost.is_lost, gate.trial.review_time_seconds = True, now_seconds
     trials.review_trial_if_due(state, Evidence.VALIDATION)
@@ -219,12 +230,16 @@ def _create_invitation(state: LedgerState, device_id: str, time_seconds: float) 
     return Invitation(device_id, time_seconds, state.version, gap_seconds, is_first_job)
 
 
-def _record_profile(metadata: Metadata, device_id: str, cohort: str, can_validate: bool) -> None:
+def _record_profile(
+    metadata: Metadata, device_id: str, cohort: str, can_validate: bool, *, has_job: bool = True
+) -> None:
     census, key = metadata.census, compute_device_key(device_id)[0]
-    if panel.needs_profile(census, key, cohort, can_validate):
+    if panel.needs_profile(census, key, cohort, can_validate, has_job=has_job):
         if panel.find_row(census, key) is None:
             _record_new_device(metadata)
-        panel.record_profile(census, key, cohort, can_validate, metadata.time_seconds)
+        panel.record_profile(
+            census, key, cohort, can_validate, metadata.time_seconds, has_job=has_job
+        )
 
 
 def _record_new_device(metadata: Metadata) -> None:
@@ -312,6 +327,8 @@ def _count_silence(metadata: Metadata) -> None:
     previous_seconds, gate.publication_seconds = gate.publication_seconds, metadata.time_seconds
     if previous_seconds is None or metadata.census.absence is not None:
         return
+    if gate.next_evidence == Evidence.PROBES and requests.needs_confirmation(metadata):
+        return  # Nobody is asked.
     max_seconds = _MAX_SILENT_GAP_SHARE * settings.validator_timeout_seconds
     if not gate.has_reports:
         max_seconds = min(max_seconds, settings.maximum_interval_seconds / 2)
@@ -323,12 +340,7 @@ def _count_silence(metadata: Metadata) -> None:
         gate.idle_expiry_count = min(gate.idle_expiry_count + 1, _MAX_IDLE_EXPIRY_COUNT)
     retry_seconds = _RETRY_RATIO * settings.maximum_interval_seconds
     if gate.has_reports or not gate.has_asked or gate.silence_seconds > retry_seconds:
-        _forget_validators(gate)
-
-
-def _forget_validators(gate: ServingGate) -> None:
-    gate.silence_seconds, gate.publication_seconds = None, None
-    gate.has_reports = gate.has_asked = False
+        gate.forget_validators()
 
 
 def _update_step_inputs(state: LedgerState) -> None:
@@ -339,6 +351,7 @@ def _update_step_inputs(state: LedgerState) -> None:
         gate.is_gated
         and gate.has_reports
         and gate.next_evidence == Evidence.VALIDATION
+        and not requests.is_confirming(gate)
         and 2 * (gate.silence_seconds or 0.0)
         < metadata.settings.validation.validator_timeout_seconds
     )

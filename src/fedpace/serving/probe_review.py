@@ -202,7 +202,7 @@ class ProbeReviewer(Reviewer):
         max_seconds = self._fleet.slow_classes.medium_delay_seconds if is_agreed else math.inf
         recent = [loss for seconds, loss in self._gate.recent_losses if seconds <= max_seconds]
         # `recent` includes those devices, so their loss is too small to offset the gain.
-        if sum(map(abs, recent)) < _MAX_RECENT_LOSS_SHARE * served_loss * len(recent):
+        if math.fsum(map(abs, recent)) < _MAX_RECENT_LOSS_SHARE * served_loss * len(recent):
             return True
         sampled = [item.value for item in list_losses(arms[CANDIDATE_ARM])]
         return compute_tail_ratio(sampled) >= _MIN_TAIL_SHARE * compute_tail_ratio(recent)

@@ -12,8 +12,15 @@ from fedpace.serving import groups
 from fedpace.serving.census import coverage, panel
 from fedpace.serving.census.state import Trait
 from fedpace.serving.departures import has_check_in_drop, list_label_groups
+from fedpace.serving.formats import is_format_4
 from fedpace.serving.loss_level import has_training_diverged
-from fedpace.serving.state import Comparison, Invitation, get_invitation_key, get_probe_key
+from fedpace.serving.state import (
+    Comparison,
+    Invitation,
+    ServingGate,
+    get_invitation_key,
+    get_probe_key,
+)
 
 MAX_INVITATION_COUNT = 2048  # Per trial.
 # Unanswered requests to an awaited cohort. A large, slow one would otherwise spend the budget.
@@ -63,13 +70,24 @@ def is_gating(metadata: Metadata) -> bool:
 
 
 def select_evidence(metadata: Metadata) -> Evidence:
-    """Probes replace validators that are silent, or that do not represent the fleet."""
+    """Probes replace silent validators, and precede those that may not represent the fleet."""
+    gate = metadata.serving
     if not can_probe(metadata):
         return Evidence.VALIDATION
-    is_usable = has_validators(metadata) and not metadata.serving.was_validation_silent
-    if is_usable and coverage.represents_fleet(metadata.census, Trait.VALIDATES):
+    if not has_validators(metadata) or (is_format_4(metadata) and gate.was_validation_silent):
+        return Evidence.PROBES
+    if is_confirming(gate) or coverage.represents_fleet(metadata.census, Trait.VALIDATES):
         return Evidence.VALIDATION
     return Evidence.PROBES
+
+
+def needs_confirmation(metadata: Metadata) -> bool:
+    """Return whether validators must also accept what probes or reported losses favour."""
+    return has_validators(metadata) and not is_format_4(metadata)
+
+
+def is_confirming(gate: ServingGate) -> bool:
+    return gate.trial is not None and gate.trial.is_confirmation
 
 
 def is_fleet_known(metadata: Metadata, now_seconds: float) -> bool:
@@ -93,6 +111,8 @@ def can_start_trial(metadata: Metadata, evidence: Evidence, now_seconds: float) 
     if evidence == Evidence.PROBES:
         # Only a trial gives the step the served weights, from which training then restarts.
         is_due = gate.probe_credit >= 0 or needs_restore(metadata)
+        if needs_confirmation(metadata) and now_seconds < gate.budget_time_seconds:
+            is_due = needs_restore(metadata)
         # With slow devices, the first trial takes an hour, so its candidate should be worth that.
         least_count = min(_FIRST_UPDATE_COUNT, len(panel.get_rows(metadata.census)) // 4)
         is_trained = gate.trial_count > 0 or gate.update_count >= least_count
@@ -117,7 +137,9 @@ def should_log_validator(
     metadata, gate = state.metadata, state.metadata.serving
     if not is_accepting_validation(metadata):
         return False
-    if gate.silence_seconds is None or _needs_profile(metadata, device_id, cohort, True):
+    if gate.silence_seconds is None or _needs_profile(
+        metadata, device_id, cohort, True, has_job=False
+    ):
         return True
     if (trial := gate.get_trial(Evidence.VALIDATION)) is None:
         is_next = gate.next_evidence == Evidence.VALIDATION
@@ -216,6 +238,8 @@ def get_usual_delay(state: LedgerState, device_id: str) -> float:
     return device.history.arrival_time_seconds - device.history.base_time_seconds if device else 0.0
 
 
-def _needs_profile(metadata: Metadata, device_id: str, cohort: str, can_validate: bool) -> bool:
-    key = compute_device_key(device_id)[0]
-    return panel.needs_profile(metadata.census, key, cohort, can_validate)
+def _needs_profile(
+    metadata: Metadata, device_id: str, cohort: str, can_validate: bool, *, has_job: bool = True
+) -> bool:
+    key, has_job = compute_device_key(device_id)[0], has_job or is_format_4(metadata)
+    return panel.needs_profile(metadata.census, key, cohort, can_validate, has_job=has_job)

@@ -133,7 +133,10 @@ class Reviewer(abc.ABC):
         now_seconds: float,
         has_statistics: bool,
         coverage: Coverage,
+        *,
+        is_format_4: bool = False,
     ) -> None:
+        self._is_format_4 = is_format_4
         self._gate, self._trial, self._fleet, self._settings = gate, trial, fleet, settings
         self._now_seconds, self._has_statistics = now_seconds, has_statistics
         self._duration_seconds = now_seconds - trial.start_time_seconds
@@ -154,7 +157,11 @@ class Reviewer(abc.ABC):
         is_known = (
             2 * (gate.new_device_seconds - trial.start_time_seconds) <= self._duration_seconds
         )
-        least_count = max(_QUORUM_COUNT, _ASKED_SHARE * fleet.validator_count)
+        # Each trial would otherwise be a chance to omit the device that has shown the harm.
+        share = 1.0 if gate.has_found_harm and not is_format_4 else _ASKED_SHARE
+        least_count = max(_QUORUM_COUNT, share * fleet.validator_count)
+        if trial.is_confirmation:  # Probes have covered the fleet.
+            is_known, least_count = True, max(1, share * fleet.validator_count)
         self._has_asked_all = self._is_validation and (
             (is_known and len(trial.invitations) >= least_count)
             or self._is_expired

@@ -177,6 +177,8 @@ class Comparison(StoredState):
     # While it awaits them: the report count and the time before which no review could decide.
     metrics_review: tuple[int, float] | None = None
     is_served_rounded: bool = False  # Release 0.2.0 served a compact form that is not exact.
+    # Probes have shown the fleet's gain, and the few or untypical validators must show no harm.
+    is_confirmation: bool = False
 
 
 class GroupHistory(StoredState):
@@ -209,6 +211,7 @@ class QueuedCandidate(StoredState):
     # The count and the sum of the first of those losses that the level includes.
     level_count: int = 0
     level_sum: float = 0.0
+    time_seconds: float = 0.0  # When it joined the queue.
 
 
 class ServingGate(GateBase):
@@ -259,7 +262,7 @@ class ServingGate(GateBase):
     silence_seconds: float | None = None
     has_reports: bool = False
     has_found_harm: bool = False  # In the last trial with a result.
-    was_validation_silent: bool = False  # The last trial lacked validation reports.
+    was_validation_silent: bool = False  # The last trial lacked reports. Only format 4 reads it.
     publication_seconds: float | None = None  # Of the last version, unless a report followed it.
     # Before the first report: whether a device was asked, and how often the gate ended without one.
     has_asked: bool = False
@@ -301,6 +304,11 @@ class ServingGate(GateBase):
         trial = self.trial
         invitation = self.find_request(trial.number, device_id) if trial else None
         return trial if invitation and invitation.time_seconds == time_seconds else None
+
+    def forget_validators(self) -> None:
+        """The next check-in of a validating device announces it again."""
+        self.silence_seconds, self.publication_seconds = None, None
+        self.has_reports = self.has_asked = False
 
     def get_silence_seconds(self, now_seconds: float) -> float:
         """Return for how long the validators that trials depend on have not reported."""

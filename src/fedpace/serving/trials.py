@@ -7,6 +7,8 @@ never changes. A trial of probes starts and ends only in records that invalidate
 import math
 from functools import partial
 
+from msgspec.structs import replace
+
 from fedpace.detection.review import defer_review, review_metrics
 from fedpace.ledger.records import Decision, DecisionReason, Evidence
 from fedpace.ledger.settings import ValidationSettings
@@ -15,6 +17,7 @@ from fedpace.rollout import channels
 from fedpace.serving import budget, departures, groups, loss_review, requests
 from fedpace.serving.estimates import compute_quantile
 from fedpace.serving.fleet import FleetView, describe_fleet
+from fedpace.serving.formats import is_format_4
 from fedpace.serving.history import MAX_SUMMARY_COUNT, REASONS_WITHOUT_RESULT, append_decision
 from fedpace.serving.loss_level import are_losses_serving, get_level, record_claimed_gain
 from fedpace.serving.probe_review import ProbeReviewer
@@ -25,6 +28,7 @@ from fedpace.serving.state import (
     MAX_STRICTNESS,
     Candidate,
     Comparison,
+    GroupHistory,
     Invitation,
     LossLevel,
     ServingGate,
@@ -37,6 +41,7 @@ _LOST_SHARE_PRIOR_COUNT, _LOST_SHARE_WINDOW = 32, 128  # Requests.
 # Of `report_timeout_seconds`. Firmware without deadlines runs a whole job for a probe.
 _PROBE_TIMEOUT_RATIO = 6
 _REASONS_WITH_GROUP = (DecisionReason.GROUP_WORSE, DecisionReason.OUT_OF_BOUNDS)
+_HARM_REASONS = (DecisionReason.WORSE, DecisionReason.GROUP_WORSE)
 _STRONG_SCORE, _OVERWHELMING_SCORE = -4.0, -6.0  # In standard errors.
 
 
@@ -54,6 +59,16 @@ def start_trial_if_due(metadata: Metadata, evidence: Evidence) -> None:
         candidate = Candidate(metadata.inference_version, metadata.inference)
     else:
         candidate, gate.candidate, gate.baseline = gate.candidate, None, None
+    if is_format_4(metadata) or (
+        candidate.weights.digest != loss_review.get_baseline(metadata).weights.digest
+    ):
+        _start_trial(metadata, evidence, candidate)
+    else:  # Equal weights need no trial.
+        gate.baseline = None
+
+
+def _start_trial(metadata: Metadata, evidence: Evidence, candidate: Candidate) -> Comparison:
+    gate, now_seconds = metadata.serving, metadata.time_seconds
     baseline = loss_review.get_baseline(metadata)
     oldest_seconds = now_seconds - metadata.settings.validation.validator_timeout_seconds
     gate.groups = {
@@ -72,6 +87,7 @@ def start_trial_if_due(metadata: Metadata, evidence: Evidence) -> None:
         is_served_rounded=baseline.weights.compact is not None,
     )
     gate.trial_count += 1
+    return gate.trial
 
 
 def review_trial_if_due(state: LedgerState, evidence: Evidence) -> None:
@@ -95,9 +111,10 @@ def review_trial_if_due(state: LedgerState, evidence: Evidence) -> None:
         metadata.settings.validation,
         now_seconds,
         has_statistics=any(item.role in ("statistic", "variance") for item in state.schema.tensors),
+        is_format_4=is_format_4(metadata),
     )
     departures.defer_acceptance(state, trial, review)
-    if evidence == Evidence.VALIDATION:
+    if evidence == Evidence.VALIDATION and not trial.is_confirmation:  # They would be biased.
         review_metrics(state, trial, fleet, review)
     if review.reason is None:
         trial.request_limit, trial.wait_cause = review.request_limit, review.wait_cause
@@ -105,15 +122,24 @@ def review_trial_if_due(state: LedgerState, evidence: Evidence) -> None:
         trial.awaited_cohorts, trial.awaited_arms = review.awaited_cohorts, review.awaited_arms
         _schedule_review(metadata, trial)
         return
+    is_unserved = trial.candidate.version > metadata.inference_version
+    is_gain = evidence == Evidence.PROBES and review.reason == DecisionReason.ACCEPTED
+    if is_gain and is_unserved and requests.needs_confirmation(metadata):
+        _request_confirmation(metadata, trial, review)
+        return
     decision = _end_trial(metadata, trial, review.reason, review)
-    _learn_from_trial(gate, trial, decision, review)
+    if trial.is_confirmation:
+        _learn_from_confirmation(gate, decision, review)
+        gate.next_evidence = requests.select_evidence(metadata)
+    else:
+        _learn_from_trial(gate, trial, decision, review)
     if decision.reason != DecisionReason.ACCEPTED:
         if not loss_review.is_trial_undecided(gate, decision):
             gate.baseline, gate.trust_end_seconds = None, 0.0
         return
     if fleet.has_losses and (review.has_slope_gain or gate.baseline is not None):
         loss_review.trust_losses(metadata)
-    if trial.candidate.version > metadata.inference_version:
+    if is_unserved:
         serve_candidate(metadata, trial.candidate)
         if gate.baseline is None:  # Otherwise the losses have served weights at a later level.
             loss_review.update_reference(gate.loss_level, trial)
@@ -121,6 +147,34 @@ def review_trial_if_due(state: LedgerState, evidence: Evidence) -> None:
     gate.baseline = trial.candidate if is_superseded else None
     if gate.candidate and gate.candidate.weights.digest == metadata.inference.digest:
         gate.candidate = None
+
+
+def _request_confirmation(metadata: Metadata, trial: Comparison, review: Review) -> None:
+    """Pass a candidate that probes favour on to the validators. Only an acceptance serves one."""
+    gate, loss_excess = metadata.serving, metadata.serving.loss_excess
+    decision = _end_trial(metadata, trial, DecisionReason.CANCELLED, review)
+    _learn_from_trial(gate, trial, replace(decision, reason=DecisionReason.ACCEPTED), review)
+    gate.loss_excess = max(gate.loss_excess, loss_excess)  # The gain may never be served.
+    gate.baseline, gate.next_evidence = None, Evidence.VALIDATION
+    _start_trial(metadata, Evidence.VALIDATION, trial.candidate).is_confirmation = True
+    history = gate.groups.setdefault(groups.VALIDATOR_GROUP, GroupHistory(metadata.time_seconds))
+    history.time_seconds = metadata.time_seconds
+
+
+def _learn_from_confirmation(gate: ServingGate, decision: Decision, review: Review) -> None:
+    if review.loss is not None:
+        gate.has_found_harm = decision.reason in _HARM_REASONS
+        if decision.reason == DecisionReason.ACCEPTED:
+            groups.record_acceptance(gate, review.loss, review.groups)
+        return
+    reasons = [
+        item.reason
+        for item in gate.decisions
+        if item.evidence == Evidence.VALIDATION and item.reason not in REASONS_WITHOUT_RESULT
+    ]
+    # A few validators that have left must not hold the fleet's gains for a week.
+    if gate.has_reports and not any(item in _HARM_REASONS for item in reasons[-1:]):
+        gate.forget_validators()
 
 
 def cancel_trial(metadata: Metadata) -> None:
@@ -155,11 +209,19 @@ def _review_trial(
     now_seconds: float,
     *,
     has_statistics: bool,
+    is_format_4: bool,
 ) -> Review:
     """`has_statistics` says that the model has running statistics, which slopes do not cover."""
     reviewer_type = ValidationReviewer if trial.evidence == Evidence.VALIDATION else ProbeReviewer
     create_reviewer = partial(
-        reviewer_type, gate, trial, fleet, settings, now_seconds, has_statistics
+        reviewer_type,
+        gate,
+        trial,
+        fleet,
+        settings,
+        now_seconds,
+        has_statistics,
+        is_format_4=is_format_4,
     )
     complete = create_reviewer(Coverage.ALL).review_evidence()
     is_probed = trial.evidence == Evidence.PROBES
@@ -273,7 +335,7 @@ def _learn_from_trial(
         if gate.baseline is None or reason != DecisionReason.ACCEPTED:
             gate.loss_level.reference = None
     gate.pooled_loss = review.pooled_loss if reason == DecisionReason.NOT_BETTER else None
-    gate.has_found_harm = reason in (DecisionReason.WORSE, DecisionReason.GROUP_WORSE)
+    gate.has_found_harm = reason in _HARM_REASONS
     difference = decision.candidate_loss - decision.served_loss
     score = min(decision.slope_score, _compute_score(difference, decision.standard_error))
     if reason == DecisionReason.NOT_BETTER and review.is_promising:

@@ -2,10 +2,13 @@
 
 import math
 
+from msgspec.structs import replace
+
 from fedpace.ledger.records import DecisionReason, Evidence
 from fedpace.serving import groups
 from fedpace.serving.estimates import (
     LossChange,
+    count_failures,
     estimate_paired_losses,
     pool_changes,
 )
@@ -36,8 +39,17 @@ class ValidationReviewer(Reviewer):
         pairs = [
             groups.get_loss_pair(item.weight, item.observation) for item in self._sample.responses
         ]
-        loss = review.loss = estimate_paired_losses(pairs, gate.mean_loss)
-        review.groups = groups.estimate_groups(self._trial.invitations.values(), self._settings)
+        invitations, is_format_4 = self._trial.invitations.values(), self._is_format_4
+        loss = review.loss = estimate_paired_losses(pairs, gate.mean_loss, is_format_4=is_format_4)
+        review.groups = groups.estimate_groups(invitations, self._settings, is_format_4=is_format_4)
+        # Reports beyond the sample count too, since one such loss makes the mean non-finite.
+        reports = [
+            groups.get_loss_pair(1.0, item.observation) for item in invitations if item.observation
+        ]
+        if not is_format_4 and (loss.has_failures or count_failures(reports) > 0):
+            return DecisionReason.WORSE
+        if self._trial.is_confirmation:
+            return self._judge_confirmation(loss)
         if len(pairs) < self._required_count and self._lacks_main_losses(loss.estimate):
             return DecisionReason.TOO_FEW_REPORTS
         if groups.is_significantly_worse(loss.estimate, tolerance):
@@ -82,6 +94,31 @@ class ValidationReviewer(Reviewer):
         is_waiting_free = self._duration_seconds < _FREE_WAIT_RATIO * age_seconds
         return self._judge_rare_groups(repaying, is_waiting_free)
 
+    def _judge_confirmation(self, loss: LossChange) -> DecisionReason:
+        """The validators are one group of the fleet, which need not gain but must not be harmed."""
+        review, gate, tolerance = self._review, self._gate, self._settings.max_regression_ratio
+        served_loss, change = loss.unlimited_served_loss, loss.unlimited
+        review.groups[groups.VALIDATOR_GROUP] = replace(
+            loss.estimate,
+            served_loss=served_loss,
+            candidate_loss=served_loss + change.value,
+            standard_error=change.standard_error,
+        )
+        # Only validators with other data than the rest can lose what the fleet gains.
+        others = {
+            name: item
+            for name, item in review.groups.items()
+            if not (self._fleet.are_validators_biased and groups.keeps_gains(gate, name, item))
+        }
+        estimate = others.pop(groups.VALIDATOR_GROUP, None)
+        if estimate and groups.exceeds_lowest_loss(
+            gate, groups.VALIDATOR_GROUP, estimate, tolerance
+        ):
+            is_worse = groups.is_significantly_worse(estimate, tolerance)
+            return DecisionReason.WORSE if is_worse else DecisionReason.NOT_BETTER
+        review.group = groups.find_harmed_group(gate, others, tolerance)
+        return DecisionReason.GROUP_WORSE if review.group else DecisionReason.ACCEPTED
+
     def _shows_gain(self, loss: LossChange, normal_value: float) -> bool:
         """The limit on large reports must neither hide a rare group's regression nor its gain.
 
@@ -98,7 +135,11 @@ class ValidationReviewer(Reviewer):
 
     def _lacks_main_losses(self, estimate: Estimate) -> bool:
         """Return whether the few devices that hold most of the served loss have not reported."""
-        version = self._trial.served_version
+        version, count = self._trial.served_version, self._fleet.known_validator_count
+        # By Cauchy-Schwarz, m of n devices hold at most sqrt(m * concentration / n) of the loss.
+        missing_count = count - len(self._sample.responses)
+        if not self._is_format_4 and 4 * missing_count * self._gate.loss_concentration < count:
+            return False
         losses = [
             item.served_loss if item.served_version == version else item.candidate_loss
             for item in self._gate.decisions

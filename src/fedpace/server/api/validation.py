@@ -21,6 +21,7 @@ from fedpace.rollout import membership, stage_trials
 from fedpace.rollout.state import StageComparison
 from fedpace.runtime.tasks import start_supervised_task
 from fedpace.server.replica.replica import Replica
+from fedpace.server.stale_data.admin_state import COMMAND_DEVICE_IDS
 from fedpace.serving import check_ins
 from fedpace.serving.estimates import limit_loss
 from fedpace.serving.state import Comparison
@@ -115,6 +116,8 @@ class ValidationService:
         self, device_id: str, headers: Mapping[str, str], features: Set[messages.Feature]
     ) -> JobRecord | None:
         """Return what to log if the device is told to train the current version."""
+        if device_id in COMMAND_DEVICE_IDS:
+            return None
         # Only a device that validates is refused for a malformed cohort.
         cohort = headers.get(validation.COHORT_HEADER, "")
         cohort = cohort if cohort and validation.is_valid_cohort(cohort) else ""

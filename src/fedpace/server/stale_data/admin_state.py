@@ -22,6 +22,8 @@ SERVING_CHANGE_NAME = "serving_change.json"
 _POSITION_BYTES = 512
 # Under this name, commands check in with an administrator token and the recorded version.
 CHECK_DEVICE_ID = "fedpace-version-check"
+EXPORT_DEVICE_ID = "fedpace-model-export"
+COMMAND_DEVICE_IDS = (CHECK_DEVICE_ID, EXPORT_DEVICE_ID)  # The gate counts them as no device.
 
 
 class Position(msgspec.Struct, frozen=True):

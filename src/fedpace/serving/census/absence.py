@@ -9,13 +9,25 @@ import numpy as np
 
 from fedpace.model.arithmetic import Float64Array
 from fedpace.serving.census.clusters import MAX_CLUSTER_COUNT, get_clusters
-from fedpace.serving.census.panel import Integers, Mask, PanelRows, compute_expected_gaps, get_rows
+from fedpace.serving.census.panel import (
+    Integers,
+    Mask,
+    PanelRows,
+    compute_earliest_gaps,
+    compute_expected_gaps,
+    get_rows,
+    has_trait,
+)
 from fedpace.serving.census.scan import count_labels, find_deficit
-from fedpace.serving.census.state import Census
+from fedpace.serving.census.state import Census, Trait
 
 # The group's share of contacts over the others' at which an absence starts, and at which it ends.
 _START_RATIO, _END_RATIO = 0.4, 0.6
 _START_SCORE, _END_SCORE = 10.0, 6.0
+_SUSPICION_SCORE = 5.0  # A false suspicion only delays an acceptance.
+# The suspicion of a twentieth of the fleet takes this share of the panel's contacts. In a smaller
+# panel than this, a device has many updates, so the clusters are distinct and need fewer.
+_PRESENCE_SHARE, _MIN_PRESENCE_COUNT = 0.25, 1024
 # A cohort's rate of contacts is that of its latest devices. It departs by missing this many.
 _DEPARTURE_DEVICE_COUNT, _MISSED_CONTACT_COUNT = 12, 5
 _FIRST_WINDOW_DEVICE_COUNT, _MAX_WINDOW_COUNT = 16, 12
@@ -26,10 +38,34 @@ _BATCH_DELAY_SHARE = 0.25  # Of the time for which a departure counts.
 
 def find_absent_devices(census: Census, now_seconds: float) -> Mask | None:
     """Return which rows of the panel belong to an absent group, or None without one."""
+    ratio, score = (_END_RATIO, _END_SCORE) if census.absence else (_START_RATIO, _START_SCORE)
+    gaps = compute_expected_gaps(get_rows(census))
+    return _find_silent_group(census, now_seconds, gaps, ratio, score)
+
+
+def is_absence_suspected(census: Census) -> bool:
+    """Return whether a group may have gone offline, before `find_absent_devices` is sure."""
+    rows = get_rows(census)
+    now_seconds, gaps = float(rows["seen_seconds"].max(initial=0.0)), compute_earliest_gaps(rows)
+    return _find_silent_group(census, now_seconds, gaps, _START_RATIO, _SUSPICION_SCORE) is not None
+
+
+def has_enough_contacts(census: Census, since_seconds: float) -> bool:
+    """Return whether an outage from before `since_seconds` would be suspected by now."""
+    rows = get_rows(census)
+    times = rows["seen_seconds"][has_trait(rows, Trait.UPLOADS)]
+    contact_count = int(np.count_nonzero(times > since_seconds))
+    return len(times) < _MIN_PRESENCE_COUNT or contact_count >= _PRESENCE_SHARE * len(times)
+
+
+def _find_silent_group(
+    census: Census, now_seconds: float, gaps: Float64Array, ratio: float, score: float
+) -> Mask | None:
+    """A device misses a contact after each of its `gaps`."""
     if not census.clusterings:
         return None
     rows = get_rows(census)
-    seen_ages, gaps = now_seconds - rows["seen_seconds"], compute_expected_gaps(rows)
+    seen_ages = now_seconds - rows["seen_seconds"]
     missed_ages = np.where(seen_ages >= gaps, np.fmod(seen_ages, gaps), np.inf)
     all_windows, sources, tables = _list_windows(seen_ages), [], []
     for clustering in census.clusterings:
@@ -43,7 +79,6 @@ def find_absent_devices(census: Census, now_seconds: float) -> Mask | None:
             tables.append((count_labels(labels, is_seen), count_labels(labels, has_event), is_long))
             sources += [(clusters, mask) for mask in is_seen]
     observed, totals, is_eligible = map(np.concatenate, zip(*tables, strict=True))
-    ratio, score = (_END_RATIO, _END_SCORE) if census.absence else (_START_RATIO, _START_SCORE)
     deficit = find_deficit(observed, totals, is_eligible, ratio)
     if deficit is None or deficit.score < score:
         return None

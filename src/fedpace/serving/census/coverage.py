@@ -7,7 +7,7 @@ scores enter a CUSUM (Page, 1954) instead. journal/census.md has its error rates
 import numpy as np
 
 from fedpace.serving.census import panel
-from fedpace.serving.census.panel import Integers, Mask
+from fedpace.serving.census.panel import Integers, Mask, PanelRows
 from fedpace.serving.census.scan import count_labels, find_deficit
 from fedpace.serving.census.state import Census, Coverage, Trait
 
@@ -25,15 +25,19 @@ def represents_fleet(census: Census, trait: Trait) -> bool:
     """Return whether the devices with `trait` may decide for all devices."""
     rows = panel.get_rows(census)
     is_member = panel.has_trait(rows, trait)
-    # Only an upload shows whether a device reports its loss.
-    is_known = panel.has_trait(rows, Trait.UPLOADS) | (trait != Trait.REPORTS_LOSS)
+    is_known = _find_known_rows(rows, trait)
     if _is_complete(int(is_member.sum()), int(is_known.sum())):
         return True
     if (coverage := census.coverages.get(trait.value)) is not None:
         return not coverage.is_biased
     return bool(census.clusterings) and _is_complete(
-        *(table[0].sum() for table in _count_members(census, is_member))
+        *(table[0].sum() for table in _count_members(census, trait))
     )
+
+
+def is_biased(census: Census, trait: Trait) -> bool:
+    """Return whether a test has found that the devices with `trait` lack some clusters."""
+    return (coverage := census.coverages.get(trait.value)) is not None and coverage.is_biased
 
 
 def record_clustering(census: Census) -> None:
@@ -43,7 +47,7 @@ def record_clustering(census: Census) -> None:
         if np.count_nonzero(is_member) < _END_MEMBER_COUNT:
             census.coverages.pop(trait.value, None)
             continue
-        members, totals = _count_members(census, is_member)
+        members, totals = _count_members(census, trait)
         coverage = census.coverages.get(trait.value)
         # A clustering of few devices, as after an outage of the whole fleet, changes nothing.
         if members[0].sum() >= (_START_MEMBER_COUNT if coverage is None else _END_MEMBER_COUNT):
@@ -67,9 +71,17 @@ def _is_complete(member_count: int, total_count: int) -> bool:
     return bool(member_count >= max(1, _COMPLETE_SHARE * total_count))
 
 
-def _count_members(census: Census, is_member: Mask) -> tuple[Integers, Integers]:
-    """Return the members and all devices of the latest clustering, in one block per view."""
-    views = panel.get_rows(census)["labels"][:, census.clusterings[-1].column].T
-    masks = np.array([is_member, np.ones_like(is_member)])
+def _find_known_rows(rows: PanelRows, trait: Trait) -> Mask:
+    """An upload shows whether a device reports its loss, and a check-in whether it validates."""
+    if trait == Trait.REPORTS_LOSS:
+        return panel.has_trait(rows, Trait.UPLOADS)
+    return ~panel.has_trait(rows, Trait.UNDECLARED)
+
+
+def _count_members(census: Census, trait: Trait) -> tuple[Integers, Integers]:
+    """Return the members and the known devices of the latest clustering, in one block per view."""
+    rows = panel.get_rows(census)
+    views = rows["labels"][:, census.clusterings[-1].column].T
+    masks = np.array([panel.has_trait(rows, trait), _find_known_rows(rows, trait)])
     tables = np.array([count_labels(labels, masks) for labels in views]).sum(axis=3, keepdims=True)
     return tables[:, 0], tables[:, 1]

@@ -1,7 +1,8 @@
 """Which devices the census follows, and what it records about each.
 
 A device is in the panel if the last `level` bits of its key are 0. The key is a hash, so the
-choice is independent of the device's speed and data.
+choice is independent of the device's speed and data. A device that has had no job has no signature,
+so a full panel samples those more sparsely before it raises `level`.
 """
 
 import bisect
@@ -29,7 +30,9 @@ _DURATION_WINDOW, _SIGNATURE_WINDOW, _MEAN_WINDOW = 3, 8, 64
 _MAX_DURATION_RATIO = 4
 _SIGNATURE_SCALE = 8192  # The difference of two unit vectors then fits in int16.
 _DUE_GAP_RATIO, _UNKNOWN_GAP_RATIO, _LONG_GAP_QUANTILE = 1.25, 3.0, 0.95
+_JITTER_RATIO = 1.1
 _MIN_SECONDS = 1e-3
+_MAX_WAITING_COUNT = MAX_PANEL_COUNT // 8  # In a full panel: the rows with `Trait.AWAITS_JOB`.
 
 
 @dataclass(frozen=True)
@@ -40,6 +43,7 @@ class Arrivals:
     time_seconds: Float64Array
     delay_seconds: Float64Array
     has_loss: Mask
+    initial_traits: int = Trait.UNDECLARED.value  # Of the devices that the panel lacks.
 
 
 def get_rows(census: Census) -> PanelRows:
@@ -70,38 +74,55 @@ def find_last_indexes(census: Census, keys: Integers) -> Integers:
     return np.sort(indexes[np.unique(keys[indexes], return_index=True)[1]])
 
 
-def needs_profile(census: Census, key: int, cohort: str, can_validate: bool) -> bool:
+def needs_profile(
+    census: Census, key: int, cohort: str, can_validate: bool, *, has_job: bool = True
+) -> bool:
     """Return whether `record_profile` would change the panel."""
     if (row := find_row(census, key)) is None:
-        return is_key_sampled(census, key)
-    has_trait = bool(row["traits"] & Trait.VALIDATES.value)
-    return has_trait != can_validate or bool(row["cohort"] != _get_cohort_index(census, cohort))
+        return is_key_sampled(census, key) and (has_job or not key & _get_waiting_mask(census))
+    if has_job and census.waiting_level and row["traits"] & Trait.AWAITS_JOB.value:
+        return True
+    traits = row["traits"] & (Trait.VALIDATES.value | Trait.UNDECLARED.value)
+    return bool(
+        traits != can_validate * Trait.VALIDATES.value
+        or row["cohort"] != _get_cohort_index(census, cohort)
+    )
 
 
 def record_profile(
-    census: Census, key: int, cohort: str, can_validate: bool, now_seconds: float
+    census: Census,
+    key: int,
+    cohort: str,
+    can_validate: bool,
+    now_seconds: float,
+    *,
+    has_job: bool = True,
 ) -> None:
     """Store what a device declares at check-in."""
     if (row := find_row(census, key)) is None:
         _add_device(census, key, now_seconds)
         if (row := find_row(census, key)) is None:
             return
+        row["traits"] = _set_trait(row["traits"], Trait.AWAITS_JOB, not has_job)
+    elif has_job:
+        row["traits"] = _set_trait(row["traits"], Trait.AWAITS_JOB, False)
     row["cohort"] = _get_cohort_index(census, cohort)
     if row["cohort"] == len(census.cohorts):
         census.cohorts.append(cohort)
-    row["traits"] = _set_trait(row["traits"], Trait.VALIDATES, can_validate)
+    traits = _set_trait(row["traits"], Trait.UNDECLARED, False)
+    row["traits"] = _set_trait(traits, Trait.VALIDATES, can_validate)
 
 
 def record_arrivals(census: Census, arrivals: Arrivals) -> int:
     """Return how many of the panel's devices have arrived."""
-    _add_devices(census, arrivals.keys, float(arrivals.time_seconds[0]))
+    _add_devices(census, arrivals.keys, float(arrivals.time_seconds[0]), arrivals.initial_traits)
     indexes, rows = find_last_indexes(census, arrivals.keys), get_rows(census)
     positions = np.searchsorted(rows["key"], arrivals.keys[indexes])
     changed = rows[positions]
     _record_contacts(changed, arrivals.time_seconds[indexes])
     delays = arrivals.delay_seconds[indexes]
     changed["delay_seconds"] = _average_durations(changed["delay_seconds"], delays)
-    traits = changed["traits"] | Trait.UPLOADS.value
+    traits = _set_trait(changed["traits"] | Trait.UPLOADS.value, Trait.AWAITS_JOB, False)
     changed["traits"] = _set_trait(traits, Trait.REPORTS_LOSS, arrivals.has_loss[indexes])
     rows[positions] = changed
     return len(indexes)
@@ -143,10 +164,18 @@ def remove_devices(census: Census, is_removed: Mask) -> None:
     census.rows = bytearray(get_rows(census)[~is_removed].tobytes())
     if census.level and 4 * len(get_rows(census)) < MAX_PANEL_COUNT:
         census.level -= 1
+        census.waiting_level = max(census.waiting_level - 1, 0)
 
 
 def has_trait(rows: PanelRows, trait: Trait) -> Mask:
     return np.asarray((rows["traits"] & trait.value) != 0)
+
+
+def count_devices(census: Census, mask: Mask) -> int:
+    """Return how many rows `mask` would select if all devices were sampled at `census.level`."""
+    waiting_count = int(np.count_nonzero(mask & has_trait(get_rows(census), Trait.AWAITS_JOB)))
+    ratio = 1 << max(census.waiting_level - census.level, 0)
+    return int(np.count_nonzero(mask)) + (ratio - 1) * waiting_count
 
 
 def compute_expected_gaps(rows: PanelRows) -> Float64Array:
@@ -159,6 +188,13 @@ def compute_expected_gaps(rows: PanelRows) -> Float64Array:
     gaps = rows["gap_seconds"].astype(np.float64)
     gaps = np.where(gaps > 0, np.maximum(gaps, typical), _UNKNOWN_GAP_RATIO * longest)
     return np.asarray(_DUE_GAP_RATIO * np.maximum(gaps, rows["delay_seconds"]))
+
+
+def compute_earliest_gaps(rows: PanelRows) -> Float64Array:
+    """As `compute_expected_gaps`, without its allowance for a change of the job rate."""
+    gaps = rows["gap_seconds"].astype(np.float64)
+    unknown_gaps = compute_expected_gaps(rows) / _UNKNOWN_GAP_RATIO
+    return np.where(gaps > 0, _JITTER_RATIO * gaps, unknown_gaps)
 
 
 def compute_typical_gap(rows: PanelRows) -> float:
@@ -190,20 +226,29 @@ def _add_device(census: Census, key: int, now_seconds: float) -> None:
     census.rows = bytearray().join([data[:offset], added.tobytes(), data[offset:]])
 
 
-def _add_devices(census: Census, keys: Integers, now_seconds: float) -> None:
+def _add_devices(census: Census, keys: Integers, now_seconds: float, traits: int = 0) -> None:
     """Enter the sampled ones of `keys`, and halve the sample while the panel is too large."""
     rows, keys = get_rows(census), keys[is_sampled(census, keys)]
     if not len(keys := np.unique(keys[~_is_known(rows, keys)])):
         return
     while len(rows) + len(keys) > MAX_PANEL_COUNT:
+        is_waiting = has_trait(rows, Trait.AWAITS_JOB)
+        if np.count_nonzero(is_waiting) > _MAX_WAITING_COUNT:
+            census.waiting_level = max(census.waiting_level, census.level) + 1
+            rows = rows[~is_waiting | (rows["key"] & _get_waiting_mask(census) == 0)]
+            continue
         census.level += 1
         rows, keys = rows[is_sampled(census, rows["key"])], keys[is_sampled(census, keys)]
     added = np.zeros(len(keys), PANEL_DTYPE)
-    added["key"], added["seen_seconds"] = keys, now_seconds
+    added["key"], added["seen_seconds"], added["traits"] = keys, now_seconds, traits
     # NumPy copies opaque rows many times faster than rows with fields.
     opaque = np.dtype((np.void, PANEL_DTYPE.itemsize))
     positions = np.searchsorted(rows["key"], keys)
     census.rows = bytearray(np.insert(rows.view(opaque), positions, added.view(opaque)).data)
+
+
+def _get_waiting_mask(census: Census) -> int:
+    return (1 << census.waiting_level) - 1
 
 
 def _is_known(rows: PanelRows, keys: Integers) -> Mask:

@@ -17,6 +17,8 @@ class Trait(enum.IntFlag):
     UPLOADS = 1  # The device has uploaded since it entered the panel.
     REPORTS_LOSS = 2
     VALIDATES = 4
+    UNDECLARED = 8  # It entered by an upload, which does not show whether it validates.
+    AWAITS_JOB = 16  # It has only offered to validate since it entered.
 
 
 PANEL_DTYPE = np.dtype(
@@ -88,3 +90,5 @@ class Census(msgspec.Struct, forbid_unknown_fields=True):
     absence: Absence | None = None
     return_seconds: float | None = None  # When the last absence ended.
     check_in_rate: CheckInRate = msgspec.field(default_factory=CheckInRate)
+    # Devices with `Trait.AWAITS_JOB` are sampled at the larger of this and `level`.
+    waiting_level: int = 0

@@ -1,0 +1,30 @@
+# The served model forgot an unlabelled region before the census noticed its outage
+
+**Found by** a reviewer (a model), in an audit of the known issues. **Fixed for most fleets.**
+
+**Symptom.** In simulation, the outage of a region without a cohort or label raised the served loss up to four times. The known issue said 34%.
+
+**Cause.** The fleet counted as complete until an absence was proved, which took 30 to 85 minutes. In a large fleet, validators that had never trained filled the panel, although they have no signature. A waiting device's check-in was logged only every half hour.
+
+**Fix** (format 5).
+
+- A full panel samples devices without a job more sparsely.
+- Up to eight check-ins are logged per job of the fleet, instead of one.
+- A weaker test, with half the score and each device's own gap, withholds acceptances while it *suspects* an absence.
+- In a panel of 1,024 devices or more, an acceptance waits until a quarter of them have made contact since the trial's start, for at most half of `report_timeout_seconds`.
+
+**Attempts.** These peaks are the served loss over its earlier minimum, in single runs of `python -m benchmarks.unlabelled_outage`.
+
+| Changes | `forecaster`, 40,000 devices, 10% | `forecaster`, 120,000, 5% | `appliance`, 20,000, 18%, probes |
+|---|---|---|---|
+| None (the audit's figures) | 1.693 | 1.415 | 1.060 |
+| The panel and the denser check-ins | 1.076 | 1.045 | 1.060 |
+| With the suspicion | 1.000 | 1.059 | 1.051 |
+| With the wait for gains below 10% | | 1.000 | 1.017 |
+
+- The audit's prototype compared each cluster's contacts with its size. Where slow devices have their own data, its score stayed at 30 to 79 without any outage, against at most 3 for the test above.
+- Gains above 10% were first exempt from the wait. On `convolution`, the present devices gained that much while the fleet lost 11.5%, so the exemption was removed.
+
+**Cost.** An acceptance takes about four minutes longer in a large fleet. Until a region with gaps of two hours has made its second contact, it looks absent, and held the model for half of its first three hours in a synthetic fleet. The ledger gets 9 bytes for each logged check-in.
+
+**Test.** `test_unlabelled_region_of_a_tenth_is_not_forgotten`, `test_small_region_is_suspected_until_its_absence_is_certain` and `test_validators_without_a_job_leave_room_in_the_panel`.
