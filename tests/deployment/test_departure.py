@@ -86,7 +86,7 @@ async def test_publisher_ends_a_departure_that_no_command_renews(
         is_reachable=lambda name: name not in lost_names,
         has_all_copies=lambda name: name not in repairing_names + lost_names,
     )
-    tracker, record = AbsenceTracker(ledger, Mock(), monitor), AbsenceRecord("d", 0, "leaving")
+    tracker, record = AbsenceTracker(ledger, monitor), AbsenceRecord("d", 0, "leaving")
     await ledger.commit_record(record)
     for _ in range(5):
         await tracker._track_departures(3.0)

@@ -33,9 +33,8 @@ def create_manager(voter_names, reachable_names, *, domains="abcde"):
         changes=AsyncMock(state=VoterState(roster)),
     )
     supervisor.client.list_reachable_names.side_effect = lambda name: list(reachable_names[name])
-    manager = voter_manager.VoterManager(
-        replica, supervisor, Mock(is_stopped=lambda _: False, has_answered=lambda _: True)
-    )
+    monitor = Mock(is_stopped=lambda _: False, has_answered=lambda _: True, is_full=lambda _: False)
+    manager = voter_manager.VoterManager(replica, supervisor, monitor)
     manager._working_names = ["a", "b"]
     manager._observations = dict.fromkeys("abde", Observation(100)) | {"c": ABSENT}
     return manager, supervisor

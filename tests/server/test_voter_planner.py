@@ -185,6 +185,16 @@ def test_flapping_node_regains_its_vote_only_a_few_times_a_day(layout, max_count
     assert 0 < promotion_count <= max_count
 
 
+@pytest.mark.parametrize(
+    ("layout", "expected"), [("ABCdb", ["n4"]), ("ABCda", None), ("ABCb", None), ("ABC", None)]
+)
+def test_vote_leaves_a_full_disk_if_no_domain_loses_its_voter(layout, expected):
+    full = STABLE._replace(full_seconds=31)
+    removal = create_planner(layout, n1=full, n3=full).plan_removal()
+    assert (removal and (removal.name, removal.successors)) == (expected and ("n1", expected))
+    assert create_planner(layout, n1=full._replace(full_seconds=29)).plan_removal() is None
+
+
 def test_removals_are_forgotten_after_a_day():
     options = {"removed": "n2", "n2": Observation(answering_seconds=1)}
     assert create_planner("ABC", removal_times={"n2": [1.0]}, **options).plan_invitations() == []

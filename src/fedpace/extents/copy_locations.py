@@ -1,6 +1,6 @@
 """Everywhere that this node can find a copy: its disk, its peers and the archives."""
 
-from collections.abc import Iterable
+from collections.abc import Callable, Iterable
 from contextlib import suppress
 from dataclasses import dataclass, field
 
@@ -22,6 +22,8 @@ class CopyLocations:
     peers: RemoteDisks
     archives: dict[str, Archive] = field(default_factory=dict)  # By URL.
     current_archive_url: str = ""
+    # By node, from its last heartbeat. Only voters send heartbeats.
+    peer_available_bytes: dict[str, float] = field(default_factory=dict)
 
     def get_member(self, name: str) -> Member:
         if name not in self.placement.members:
@@ -30,6 +32,22 @@ class CopyLocations:
 
     def is_holder(self, extent: ByteRange) -> bool:
         return self.node_name in self.placement.get_holders(extent)
+
+    def is_full(self, name: str) -> bool:
+        """Return whether the node is known to have no space above its reserve."""
+        if name == self.node_name:
+            return not self.disk.space.has_free_space()
+        return self.peer_available_bytes.get(name, 1) <= 0
+
+    def list_exempt_nodes(self, is_failing: Callable[[str], bool] = lambda _: False) -> set[str]:
+        """Return the full nodes, if the other working ones can take uploads.
+
+        Versions and seals then continue without a bound, and would use up the full nodes' reserves.
+        Otherwise uploads have stopped, and the reserves hold the last of them.
+        """
+        full_names = set(filter(self.is_full, self.placement.members))
+        names = [name for name in self.placement.present_nodes - full_names if not is_failing(name)]
+        return full_names if self.placement.domains.is_durable(names) else set()
 
     def list_archive_urls(self, extent: ByteRange) -> list[str]:
         """Policy states are never archived, so an outage must not leave their loss in doubt."""

@@ -41,19 +41,25 @@ class Placement:
         return self._ring[index:] + self._ring[:index]
 
     def choose_holders(
-        self, kind: FileKind, writer: str, is_failing: Callable[[str], bool]
+        self,
+        kind: FileKind,
+        writer: str,
+        is_failing: Callable[[str], bool],
+        exempt_names: Collection[str] = (),
     ) -> tuple[str, ...]:
         """Return the holders of a new file.
 
         A payload file goes to its writer and the writer's next two working successors. Every node
         then receives from exactly two others, also while some nodes are down. Other files go to
         the voters, which publish. More holders are added where a write could not count otherwise.
+        The nodes `exempt_names` get no file.
         """
 
         def is_avoided(name: str) -> bool:
             return name in self.absent_nodes or is_failing(name)
 
-        candidates, is_durable = self.list_successors(writer), self.domains.is_durable
+        candidates = [name for name in self.list_successors(writer) if name not in exempt_names]
+        is_durable = self.domains.is_durable
         preferred = candidates[:1] if kind == "payload" else self._select_voters(candidates)
         holders = self._fill_holders(preferred, candidates, is_avoided)
         working = [name for name in holders if not is_avoided(name)]

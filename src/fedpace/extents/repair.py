@@ -95,6 +95,7 @@ class Repairer:
         bytes_per_second: int,
     ) -> None:
         self._disk, self._reader, self._status = locations.disk, reader, status
+        self._locations = locations
         self._rate_limiter = BandwidthLimiter(bytes_per_second)
         self._small_run_slots = asyncio.Semaphore(_CONCURRENT_SMALL_RUN_COUNT)
         self._large_run_slots = asyncio.Semaphore(_CONCURRENT_LARGE_RUN_COUNT)
@@ -166,6 +167,8 @@ class Repairer:
     async def _fetch_copies(self, run: list[Extent]) -> dict[Extent, FedpaceError]:
         try:
             self._disk.check_space_for(run[0].file_name)
+            if self._locations.node_name in self._locations.list_exempt_nodes():
+                self._disk.space.check_free_space()
             results = await self._reader.read_run(run, includes_local=False)
             copies = {key: data for key, data in results.items() if isinstance(data, memoryview)}
             self._report_corruption(self._suspect_extents.intersection(copies))

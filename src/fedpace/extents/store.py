@@ -55,7 +55,6 @@ class ExtentStore:
         self.unarchived_extent_count = 0
         # Files in which a walk found a loss. Walks retry them, so a failed read queues no repair.
         self.lost_file_names: set[str] = set()
-        self.peer_available_bytes: dict[str, float] = {}  # By node, from its last heartbeat.
         self.locations = CopyLocations(
             node_name, Placement(members), disk, RemoteDisks(peer_client)
         )
@@ -213,7 +212,7 @@ class ExtentStore:
         available_bytes = min(
             self.locations.disk.space.get_available_bytes(),
             *(
-                self.peer_available_bytes.get(name, math.inf)
+                self.locations.peer_available_bytes.get(name, math.inf)
                 for name in self.locations.placement.members
             ),
         )

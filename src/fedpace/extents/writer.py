@@ -200,7 +200,11 @@ class ExtentWriter:
 
     def _choose_holders(self, kind: FileKind) -> tuple[str, ...]:
         locations = self._locations
-        holders = locations.placement.choose_holders(kind, locations.node_name, self._is_failing)
+        # A full node refuses a payload itself.
+        exempt_names = () if kind == "payload" else locations.list_exempt_nodes(self._is_failing)
+        holders = locations.placement.choose_holders(
+            kind, locations.node_name, self._is_failing, exempt_names
+        )
         self.probe_failing_nodes(holders)
         return holders
 

@@ -191,7 +191,7 @@ def start_services(
         group.create_task(monitor.run())
         if storage.supervisor is not None:
             group.create_task(VoterManager(replica, storage.supervisor, monitor).run())
-            group.create_task(AbsenceTracker(replica, store, monitor).run())
+            group.create_task(AbsenceTracker(replica, monitor).run())
             group.create_task(run_copy_counter(replica, store, monitor))
         group.create_task(leadership.run(sealer.wait_for_overdue_seal))
         for job in (

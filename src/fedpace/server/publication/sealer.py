@@ -199,10 +199,10 @@ class Sealer:
         ]
 
         def has_enough_copies(extent: Extent, names: Collection[str]) -> bool:
-            placement = self._store.locations.placement
-            return placement.domains.is_durable(names) and (
+            locations = self._store.locations
+            return locations.placement.domains.is_durable(names) and (
                 len(seals) >= _PRESSURE_SEAL_COUNT
-                or set(names).issuperset(placement.get_holders(extent))
+                or {*names, *locations.list_exempt_nodes()} >= set(self._store.get_holders(extent))
             )
 
         for extent in extents:

@@ -14,7 +14,6 @@ import structlog
 
 from fedpace.errors import FedpaceError
 from fedpace.extents.placement import COPY_COUNT
-from fedpace.extents.store import ExtentStore
 from fedpace.ledger.absences import can_log_absences
 from fedpace.ledger.failure_domains import get_failure_domain
 from fedpace.ledger.records import AbsenceRecord, DomainLossRecord
@@ -46,8 +45,8 @@ async def log_clean_stop(replica: Replica) -> None:
 class AbsenceTracker:
     """Every node that may publish measures the durations, so that a takeover restarts none."""
 
-    def __init__(self, replica: Replica, store: ExtentStore, monitor: HeartbeatMonitor) -> None:
-        self._replica, self._store, self._monitor = replica, store, monitor
+    def __init__(self, replica: Replica, monitor: HeartbeatMonitor) -> None:
+        self._replica, self._monitor = replica, monitor
         self._unreachable_seconds: dict[tuple[str, int], float] = {}  # By name and incarnation.
         self._working_seconds: dict[str, float] = {}  # By lost domain.
         # Since the last record that said so, by leaving node and the count of those records.
@@ -135,12 +134,12 @@ class AbsenceTracker:
 
     async def _can_confirm_writes(self, domain: str) -> bool:
         """Return whether uploads would go on if they needed `domain` again."""
-        state, available_bytes = self._replica.state, self._store.peer_available_bytes
+        state = self._replica.state
         members = [item for item in state.members.values() if get_failure_domain(item) == domain]
         if not members:  # An interrupted command declared it lost, and then added no node.
             return True
         if not any(
-            self._monitor.has_answered(item.name) and available_bytes.get(item.name, 1) > 0
+            self._monitor.has_answered(item.name) and not self._monitor.is_full(item.name)
             for item in members
         ):
             return False

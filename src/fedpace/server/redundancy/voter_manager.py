@@ -100,6 +100,7 @@ class VoterManager:
             not_voting_seconds=is_idle * (previous.not_voting_seconds + elapsed_seconds),
             is_stopped=self._monitor.is_stopped(name),
             invitation_count=self._invitation_counts[name],
+            full_seconds=self._monitor.is_full(name) * (previous.full_seconds + elapsed_seconds),
         )
 
     async def _change_voters(self) -> NoReturn:

@@ -48,6 +48,7 @@ class Observation(NamedTuple):
     not_voting_seconds: float = 0.0
     is_stopped: bool = False  # Its host refuses connections.
     invitation_count: int = 0  # Since the cluster last had three voters.
+    full_seconds: float = 0.0  # Without space above its disk's reserve.
 
 
 class Removal(NamedTuple):
@@ -128,15 +129,24 @@ class VoterPlanner:
             return (
                 Removal(name, "it does not vote", self._rank_candidates(pair)) if is_due else None
             )
-        # A working voter is replaced only to reach one more domain.
+        # A working voter is replaced only to reach one more domain, or to leave a full disk.
         domains = FailureDomains(self.members)
+        domain_gains = {
+            item: domains.count_domains([*pair, item]) - domains.count_domains([*pair, name])
+            for item in self._rank_candidates(pair, _MAX_DELAY_SECONDS)
+            if self._is_move_due(item)
+        }
+        if successors := [item for item, gain in domain_gains.items() if gain > 0]:
+            return Removal(name, "another failure domain can have a voter", successors)
+        full_seconds = min(self._get_observation(name).full_seconds, self._get_stable_seconds(name))
+        if full_seconds <= self.rebuild_after_seconds * self._compute_delay_factor(name):
+            return None
         successors = [
-            candidate
-            for candidate in self._rank_candidates(pair, _MAX_DELAY_SECONDS)
-            if domains.count_domains([*pair, candidate]) > domains.count_domains([*pair, name])
-            and self._is_move_due(candidate)
+            item
+            for item, gain in domain_gains.items()
+            if gain == 0 and not self._get_observation(item).full_seconds
         ]
-        return Removal(name, "another failure domain can have a voter", successors)
+        return Removal(name, "its disk is full", successors)
 
     def _is_move_due(self, candidate: str) -> bool:
         """Return whether `candidate` may take the vote of a working voter now."""
@@ -210,6 +220,7 @@ class VoterPlanner:
             key=lambda name: (
                 self._get_observation(name).invitation_count,
                 pair_domains[domains.by_node[name]],
+                self._get_observation(name).full_seconds > 0,
                 len(self._list_removal_times(name)),
                 name != former_name,
                 name,

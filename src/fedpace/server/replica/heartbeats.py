@@ -82,6 +82,9 @@ class HeartbeatMonitor:
     def _is_repairing(self) -> bool:
         return self._store is not None and self._store.is_repairing()
 
+    def is_full(self, name: str) -> bool:
+        return self._store is not None and self._store.locations.is_full(name)
+
     def is_stopped(self, name: str) -> bool:
         """Return whether the member's host refused the last heartbeat's connection."""
         return name in self._stopped_names
@@ -109,7 +112,7 @@ class HeartbeatMonitor:
             heartbeat = await send_call(peer_client, member, _HEARTBEAT, None, _TIMEOUT_SECONDS)
             self._heartbeats[member.name] = heartbeat
             if self._store is not None:
-                self._store.peer_available_bytes[member.name] = heartbeat.available_bytes
+                self._store.locations.peer_available_bytes[member.name] = heartbeat.available_bytes
         except UnavailableError as error:
             self._heartbeats[member.name] = None
             if isinstance(error, PeerStoppedError):
