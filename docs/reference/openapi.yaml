@@ -54,6 +54,7 @@ paths:
           schema: {$ref: "#/components/schemas/Digest"}
         - {name: Fedpace-Position, in: header, schema: {type: string, maxLength: 63}}
         - {name: Fedpace-Highest-Version, in: header, schema: {type: integer, minimum: 0}}
+        - {name: Fedpace-Installed-Version, in: header, schema: {type: integer, minimum: 0}}
       responses:
         "200":
           description: No version is lower than in any earlier answer.

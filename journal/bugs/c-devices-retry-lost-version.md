@@ -14,7 +14,7 @@ Lost weights got 503 for ever, and both programs repeated a call while it was `F
 
 A node answers `too_stale` for weights that have no intact copy and precede `minimum_base_version`, as after a rollback. That frees released firmware too. `not_found` was rejected, because the version was published.
 
-Both programs abandon a download without progress, and check in while an upload fails. Every client abandons an upload once several of those check-ins have offered a job, since the coordinator is then neither unreachable nor paused. The firmware continues its cycle after a failed validation, and its pause between calls grows to 30 s.
+Both programs abandon a download without progress, and check in while an upload fails. Every client abandons an upload once several check-ins since its first failure have offered a job, since the coordinator is then neither unreachable nor paused. The firmware continues its cycle after a failed validation, and its pause between calls grows to 30 s.
 
 ## Cost
 

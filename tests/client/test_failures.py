@@ -270,3 +270,17 @@ async def test_ranges_count_towards_the_data_cap(nodes, create_client):
     model = await client.download_model(await client.check_in())
     await client.upload_update(model, np.zeros(7), sample_count=1)
     assert nodes.get_headers("fedpace-downloaded-bytes")[-1] == str(28 + 2 * 1200)
+
+
+async def test_check_in_names_the_installed_version_unless_a_failure_may_have_replaced_it(
+    run_script, nodes
+):
+    await run_script(
+        *(format_offer(1), format_download(1)),
+        *(format_offer(2, minimum_inference_version=2), format_download(2)),
+        format_offer(2),
+        install=Installations(2).install_model,
+    )
+    check_ins = [item for item in nodes.requests if "check-in" in item.head]
+    versions = [item.headers.get("fedpace-installed-version") for item in check_ins]
+    assert versions == [None, "1", None, "2"]

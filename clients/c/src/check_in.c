@@ -13,6 +13,16 @@ static void write_highest_version(fedpace_client *client) {
     fedpace_write_integer(client, version);
 }
 
+/* An abort of another version then does not end the interval between inference downloads. */
+static void write_installed_version(fedpace_client *client) {
+    const uint64_t version = client->installed_versions[FEDPACE_INFERENCE];
+    if (!(client->config->features & FEDPACE_FEATURE_COMPACT)) return;
+    /* Version 0 is also the value of firmware that has not restored it after a reboot. */
+    if (version == 0 && client->requested_version != 1) return;
+    fedpace_write_text(client, "\r\nfedpace-installed-version: ");
+    fedpace_write_integer(client, version);
+}
+
 static void write_features(fedpace_client *client) {
     static const char *const names[] = {"compact", "deadline", "validation", "configuration",
                                         "signature"};
@@ -168,6 +178,7 @@ static fedpace_status attempt_check_in(fedpace_client *client, fedpace_offer *of
     fedpace_start_headers(client);
     fedpace_write_position(client);
     write_highest_version(client);
+    write_installed_version(client);
     write_features(client);
     write_failures(client);
     fedpace_write_schema_digest(client);

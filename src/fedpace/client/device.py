@@ -192,12 +192,18 @@ class AsyncDeviceClient:
         return schema
 
     async def check_in(
-        self, features: Iterable[Feature | str] = (), *, should_retry: bool = True
+        self,
+        features: Iterable[Feature | str] = (),
+        *,
+        installed_version: int | None = None,
+        should_retry: bool = True,
     ) -> CheckIn:
         """Return the current version. A response that a newer one has overtaken is discarded.
 
         `features` names what the caller supports: "compact", "configuration", "deadline" and
-        "validation". Without `should_retry`, the call makes one attempt.
+        "validation". `installed_version` is the one that the device predicts with; an abort of
+        another version then does not raise `minimum_inference_version`. Without `should_retry`,
+        the call makes one attempt.
         """
         headers = dict(self._layout_headers)
         signature = {Feature.SIGNATURE} if self._verifier else set()
@@ -205,6 +211,8 @@ class AsyncDeviceClient:
             headers[messages.FEATURES_HEADER] = ",".join(feature_names)
         if self._cohort is not None:
             headers[validation.COHORT_HEADER] = self._cohort
+        if installed_version is not None:
+            headers[messages.INSTALLED_VERSION_HEADER] = str(installed_version)
         sent_numbers = dict(self._failure_numbers)
         headers |= messages.format_failure_headers(sent_numbers.keys(), self._failed_version)
         check_in = await self._transport.run_with_retries(

@@ -45,7 +45,10 @@ class ModelInstaller:
         return model
 
     def get_installed_version(self) -> int | None:
-        return self._installed_version if self._installed_digest else None
+        """Return None without a model, and after a failure that may have replaced it."""
+        return (
+            self._installed_version if self._installed_digest and not self._failed_model else None
+        )
 
     def is_withdrawn(self, check_in: CheckIn) -> bool:
         """Return whether a rollback or an abort has withdrawn the installed model."""

@@ -130,7 +130,7 @@ class _Runner:
         self._pause_seconds = _INITIAL_PAUSE_SECONDS
         self._usual_call_count = 1
         self._retry_interval_seconds = 0.0  # Of the latest check-in.
-        self._ignored_job_count = 0  # During the current transfer.
+        self._ignored_job_count = 0  # Since the current upload first failed.
         has_threshold = options.get("install_detector") is not None
         can_install = has_threshold or options.get("install") is not None
         self._installer = ModelInstaller(
@@ -189,7 +189,7 @@ class _Runner:
         return seconds
 
     async def _run_cycle(self) -> float:
-        check_in = await self._client.check_in(self._features)
+        check_in = await self._check_in()
         await self._handle_served_model(check_in)
         if check_in.action == "wait":
             return check_in.retry_after_seconds
@@ -197,6 +197,12 @@ class _Runner:
             return self._take_pause()
         self._pause_seconds = _INITIAL_PAUSE_SECONDS
         return 0.0
+
+    async def _check_in(self, *, should_retry: bool = True) -> CheckIn:
+        version = self._installer.get_installed_version()
+        return await self._client.check_in(
+            self._features, installed_version=version, should_retry=should_retry
+        )
 
     async def _handle_served_model(self, check_in: CheckIn) -> None:
         self._retry_interval_seconds = check_in.retry_interval_seconds or 0.0
@@ -221,7 +227,7 @@ class _Runner:
 
     async def _run_transfer(self, transfer: Coroutine[Any, Any, _Result]) -> _Result:
         """Check in while `transfer` lasts, so that it cannot hide a rollback or an abort."""
-        task, self._ignored_job_count = asyncio.create_task(transfer), 0
+        task = asyncio.create_task(transfer)
         poll_seconds, delay_seconds = _INITIAL_POLL_SECONDS, 0.0
         try:
             while True:
@@ -240,7 +246,7 @@ class _Runner:
     async def _poll_served_model(self) -> float:
         """Return the least delay before the next poll. The job in progress is the only one."""
         try:
-            check_in = await self._client.check_in(self._features, should_retry=False)
+            check_in = await self._check_in(should_retry=False)
             self._ignored_job_count += check_in.action == "train"
             await self._handle_served_model(check_in)
         except FedpaceError as error:
@@ -346,6 +352,8 @@ class _Runner:
                 await upload_update(resume=should_resume)
                 return
             except FedpaceError as error:
+                if not should_resume:
+                    self._ignored_job_count = 0
                 if self._ignored_job_count >= _MAX_IGNORED_JOB_COUNT:
                     raise
                 await asyncio.sleep(self._handle_outage(error))

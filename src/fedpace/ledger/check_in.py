@@ -21,7 +21,7 @@ from fedpace.policy.admission import JobAdmission
 from fedpace.protocol.messages import CheckIn, Feature
 from fedpace.released.clock_jumps import get_pending_jump
 from fedpace.released.gate.state import Trial
-from fedpace.rollout.state import Abort, Offer, StageComparison
+from fedpace.rollout.state import Abort, Offer, StageComparison, Withdrawal
 from fedpace.serving.state import Comparison
 
 _PENDING_JUMP_WAIT_SECONDS = 600.0
@@ -65,7 +65,11 @@ def get_offered_encoding(metadata: Metadata, weights: StoredWeights, features: S
 
 
 def get_inference_interval(
-    metadata: Metadata, features: Set[Feature], *, is_canary: bool = False
+    metadata: Metadata,
+    features: Set[Feature],
+    *,
+    is_canary: bool = False,
+    abort_version: int | None = None,
 ) -> float:
     """Return the least time between a device's downloads of inference weights.
 
@@ -79,24 +83,34 @@ def get_inference_interval(
         length = get_payload_length(metadata.schema, encoding)
         cap_seconds = cap_budget.compute_inference_interval(_get_cap_budget(metadata), length)
         interval_seconds = max(interval_seconds, cap_seconds)
-    if (rollback := _find_last_rollback(metadata)) is None:
+    if (rollback := _find_last_rollback(metadata, abort_version)) is None:
         return interval_seconds
     return min(interval_seconds, max(metadata.time_seconds - rollback.time_seconds, 0.0))
 
 
-def has_missed_rollback(metadata: Metadata, highest_version: int) -> bool:
+def has_missed_rollback(
+    metadata: Metadata, highest_version: int, abort_version: int | None = None
+) -> bool:
     """Return whether a device that has seen `highest_version` has yet to hear of a rollback."""
-    rollback = _find_last_rollback(metadata)
+    rollback = _find_last_rollback(metadata, abort_version)
     return rollback is not None and highest_version < rollback.version
 
 
-def _find_last_rollback(metadata: Metadata) -> Event | Abort | None:
-    """An abort also withdraws weights that devices predict with."""
-    timeline, abort = metadata.timeline, metadata.channels.last_abort
+def _find_last_rollback(
+    metadata: Metadata, abort_version: int | None
+) -> Event | Abort | Withdrawal | None:
+    """An abort also withdraws weights that devices predict with. None stands for the last one."""
+    abort: Abort | Withdrawal | None = metadata.channels.last_abort
+    if abort_version is not None:
+        items = reversed(metadata.channels.withdrawals) if abort_version else ()
+        abort = next((item for item in items if item.version == abort_version), None)
+    timeline = metadata.timeline
     if timeline is None or timeline.restart_version <= (abort.version if abort else 0):
         return abort
     events = reversed(timeline.events)
-    return next((event for event in events if event.restored_version is not None), None)
+    event = next((event for event in events if event.restored_version is not None), None)
+    # An import restarts the timeline too, and withdraws nothing.
+    return event if event and (abort is None or event.version > abort.version) else abort
 
 
 def compute_cap_wait(
@@ -232,11 +246,13 @@ def build_check_in(
     *,
     is_rollback_new: bool = False,
     canary: Offer | None = None,
+    abort_version: int | None = None,
 ) -> CheckIn:
     """Return the reply to a device with `features`, given `compute_wait_seconds`.
 
     `trial` is the one on which the device is asked to report. `is_rollback_new` is the result of
     `has_missed_rollback`. `canary` is the offer of the device's channel, unless that is stable.
+    `abort_version` is the result of `find_abort_version`.
     """
     metadata, training = state.metadata, state.get_current_entry().training
     inference = canary.weights if canary else metadata.inference
@@ -245,9 +261,11 @@ def build_check_in(
         interval_seconds = cap_budget.compute_minimum_wait(cap_bytes)
         fields["retry_interval_seconds"] = _round_duration(interval_seconds)
     if Feature.COMPACT in features:
-        interval_seconds = get_inference_interval(metadata, features, is_canary=canary is not None)
+        interval_seconds = get_inference_interval(
+            metadata, features, is_canary=canary is not None, abort_version=abort_version
+        )
         fields["inference_interval_seconds"] = 0.0 if is_rollback_new else interval_seconds
-        if (rollback := _find_last_rollback(metadata)) is not None:
+        if (rollback := _find_last_rollback(metadata, abort_version)) is not None:
             fields["minimum_inference_version"] = rollback.version
         fields |= _describe_compact_form(metadata, inference, features, "inference_")
     if (threshold := find_served_threshold(metadata, inference)) is not None:

@@ -31,6 +31,8 @@ DEFAULT_PORT = 8700
 FEATURES_HEADER = "fedpace-features"
 # Check-in header. Optional: the highest version that the device knows.
 HIGHEST_VERSION_HEADER = "fedpace-highest-version"
+# Check-in header. Optional: the version that the device predicts with.
+INSTALLED_VERSION_HEADER = "fedpace-installed-version"
 # Check-in header. Optional: a FailureCode, for what has failed since the last answered check-in.
 FAILURE_HEADER = "fedpace-failure"
 # Check-in header. Optional: further codes, separated by commas. Release 0.4.0 ignores it, and
@@ -129,7 +131,8 @@ class CheckIn(msgspec.Struct, frozen=True, omit_defaults=True):
     inference_compact_digest: str | None = None
     inference_compact_length: int | None = None
     inference_interval_seconds: float | None = None
-    # Feature.COMPACT: the last rollback or abort. The interval does not apply to a device below it.
+    # Feature.COMPACT: the last rollback, or abort that concerns the device. The interval does not
+    # apply to a device below it.
     minimum_inference_version: int | None = None
     # Feature.VALIDATION, with either action; see `fedpace.protocol.validation`.
     validation_trial: int | None = None

@@ -22,6 +22,7 @@ from fedpace.protocol.rollout_status import ChannelRequest
 from fedpace.rollout import stage_trials
 from fedpace.rollout.settings import MAX_STAGE_COUNT
 from fedpace.rollout.state import Abort, Offer, Pin, Release
+from fedpace.rollout.withdrawals import record_withdrawal
 
 FORMAT_MESSAGE = "pins and channels need format_version=4, so every member must run this release"
 _MAX_REACHED_COUNT = 4 * MAX_STAGE_COUNT
@@ -224,6 +225,7 @@ def _abort_release(metadata: Metadata, time_seconds: float, cause: str) -> None:
     add_version(version + 1, entry.inference, entry.restored_version)
     if metadata.format_version >= 5:  # See `fedpace.ledger.step_numbers`.
         metadata.channels.copied_versions += [version, version + 1]
+    record_withdrawal(metadata, metadata.channels.release, time_seconds, version)
     set_stable_version(metadata, Offer(version, metadata.inference, metadata.inference_scores))
     metadata.channels.last_abort = Abort(
         time_seconds, version, stable_version, aborted_version, cause

@@ -85,6 +85,16 @@ class Abort(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     cause: str
 
 
+class Withdrawal(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """Whom an Abort concerns; see `fedpace.rollout.withdrawals`."""
+
+    time_seconds: float
+    version: int
+    aborted_version: int
+    stages: list[str] = []  # Empty: every device, as it stands for the earlier aborts too.
+    label_revision: int = 0
+
+
 class ServedChange(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """The stable weights got `digest` while `version` was current, or else -1."""
 
@@ -104,6 +114,7 @@ class Channels(msgspec.Struct, forbid_unknown_fields=True):
     served_change: ServedChange | None = None
     # From format 5 on: the two versions of every abort, in order. Receipts need them for ever.
     copied_versions: list[int] = []
+    withdrawals: list[Withdrawal] = []  # From format 5 on, in order.
 
     def list_offers(self) -> list[Offer]:
         offers = self.accepted, self.release.offer if self.release else None

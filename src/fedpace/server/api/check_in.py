@@ -26,6 +26,7 @@ from fedpace.protocol.messages import (
     FAILURE_HEADER,
     FEATURES_HEADER,
     HIGHEST_VERSION_HEADER,
+    INSTALLED_VERSION_HEADER,
     POSITION_HEADER,
     CheckIn,
     Feature,
@@ -35,6 +36,7 @@ from fedpace.protocol.reasons import RefusedError
 from fedpace.protocol.signatures import encode_signed_fields
 from fedpace.rollout import membership
 from fedpace.rollout.state import Offer
+from fedpace.rollout.withdrawals import find_abort_version
 from fedpace.runtime.tasks import start_supervised_task
 from fedpace.server.api.failure_reports import FailureReports
 from fedpace.server.api.validation import ValidationService, parse_cohort
@@ -47,8 +49,8 @@ _JSON_ENCODER = msgspec.json.Encoder()
 _MAX_CACHED_REPLY_COUNT = 256
 
 # The features, and whether the device waits, has missed a rollback, is in the canary channel and
-# stores a position.
-_ReplyKey = tuple[frozenset[Feature], bool, bool, bool, bool]
+# stores a position. Then the abort that concerns it.
+_ReplyKey = tuple[frozenset[Feature], bool, bool, bool, bool, int | None]
 
 
 class CheckInService:
@@ -145,13 +147,24 @@ class CheckInService:
         # Only a record changes the state, so until the next one equal keys give equal replies.
         if state.sequence != self._reply_sequence or len(self._replies) > _MAX_CACHED_REPLY_COUNT:
             self._reply_sequence, self._replies = state.sequence, {}
-        is_rollback_new = self._is_rollback_new(headers)
+        abort_version = None
+        if state.metadata.channels.withdrawals and Feature.COMPACT in features:
+            installed_version = _parse_version(INSTALLED_VERSION_HEADER, headers)
+            abort_version = find_abort_version(state, request.device_id, installed_version)
+        is_rollback_new = self._is_rollback_new(headers, abort_version)
         if canary := self._find_canary_offer(request.device_id):
             self._failure_reports.record_canary_offer(canary.version, request.device_id)
-        key = features, wait_seconds > 0, is_rollback_new, bool(canary), POSITION_HEADER in headers
+        flags = wait_seconds > 0, is_rollback_new, bool(canary), POSITION_HEADER in headers
+        key = features, *flags, abort_version
         if trial is not None or (cached := self._replies.get(key)) is None:
             answer = build_check_in(
-                state, features, wait_seconds, trial, is_rollback_new=is_rollback_new, canary=canary
+                state,
+                features,
+                wait_seconds,
+                trial,
+                is_rollback_new=is_rollback_new,
+                canary=canary,
+                abort_version=abort_version,
             )
             answer = self._add_signatures(answer, features, headers)
             cached = answer, _JSON_ENCODER.encode(answer)
@@ -184,11 +197,12 @@ class CheckInService:
         position = self._services.stale_data_guard.sign_position(reply.inference_version)
         return msgspec.structs.replace(reply, position=position)
 
-    def _is_rollback_new(self, headers: Mapping[str, str]) -> bool:
-        metadata, text = self._replica.state.metadata, headers.get(HIGHEST_VERSION_HEADER)
-        if text is not None and has_missed_rollback(metadata, 0):  # Or no parsing is needed.
-            with suppress(RefusedError):
-                return has_missed_rollback(metadata, parse_integer(HIGHEST_VERSION_HEADER, text))
+    def _is_rollback_new(self, headers: Mapping[str, str], abort_version: int | None) -> bool:
+        metadata = self._replica.state.metadata
+        # Without any rollback, no parsing is needed.
+        if HIGHEST_VERSION_HEADER in headers and has_missed_rollback(metadata, 0, abort_version):
+            version = _parse_version(HIGHEST_VERSION_HEADER, headers)
+            return version is not None and has_missed_rollback(metadata, version, abort_version)
         return False
 
     def _compute_wait_seconds(self, device_id: str, features: Set[Feature]) -> float:
@@ -213,3 +227,10 @@ class CheckInService:
             activity.presence_keys.add(key)
         activity.unlogged_check_in_count += 1
         return seconds
+
+
+def _parse_version(name: str, headers: Mapping[str, str]) -> int | None:
+    """The header is optional and advisory, so a malformed one is ignored."""
+    with suppress(KeyError, RefusedError):
+        return parse_integer(name, headers[name])
+    return None
