@@ -12,15 +12,17 @@ The ledger counts only accepted updates, with three requests for each.
 
 ## Fix
 
-A node remembers which devices' last job was refused or reported as failed, and makes them wait until the allowance has grown by one job. That also covers released firmware. The first case now moves 0.6 MB in its first day.
+A node counts each device's jobs that were refused or reported as failed. The cap's reserve, divided among the nodes, covers a month's first ones. After each further one, the device waits until the allowance has grown by a job. That also covers released firmware.
 
-Keeping each device's uncounted bytes in memory was rejected: each node behind a load balancer, and each restart, would have granted another allowance. A wait is delivered with the next answer.
+Waiting after the very first failure was tried. One job without data then delayed a rollback by a day.
+
+Charging those bytes to the device's allowance was rejected: each node behind a load balancer, and each restart, would have granted another allowance. A wait is delivered with the next answer.
 
 Both clients add refused bodies, and 1,200 bytes for each further range, to `Fedpace-Downloaded-Bytes`, which nodes of every release count. They lengthen the interval between inference downloads by the same overhead. The second case now moves 3.8 MB.
 
 ## Cost
 
-Under a cap, one failed job delays the next: by 1.5 days for 50,000 parameters at 10 MB. Status shows the added bytes as downloads. A node keeps up to 250,000 entries. Small chunks of released clients are still not counted.
+At 10 MB and 50,000 parameters, each failed job after a month's fourth, or first with three nodes, delays the next by 1.5 days, and a rollback by up to a day. Status shows the added bytes as downloads. A node keeps up to 250,000 entries. Small chunks of released clients are still not counted.
 
 ## Test
 

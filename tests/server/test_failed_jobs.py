@@ -13,39 +13,41 @@ CAP_BYTES, MONTH_SECONDS = 200_000, 31 * 86400
 CAP_SETTING = f"scheduling.monthly_data_cap_bytes={CAP_BYTES}"
 
 
-def test_refused_upload_and_reported_failure_each_delay_the_next_job(start_cluster):
+def test_second_refused_upload_or_reported_failure_delays_the_next_job(start_cluster):
+    """The reserve of 20 KB covers one job."""
     connection = start_cluster(settings=[CAP_SETTING, "policy.name=fedbuff"]).connection
-    refused = RawDevice(connection)
-    response = refused.upload_payload(refused.check_in(), create_payload(float("nan")))
-    assert_refusal(response, "non_finite")
-    assert refused.check_in()["action"] == "wait"
+    refused, payload = RawDevice(connection), create_payload(float("nan"))
+    base = refused.check_in()
+    for action in ("train", "wait"):
+        assert_refusal(refused.upload_payload(base, payload), "non_finite")
+        assert refused.check_in()["action"] == action
     for code, action in (("no_data", "wait"), ("inference", "train")):
         device = RawDevice(connection)
         path, headers = f"check-in/{device.path_segment}", {"fedpace-failure": code}
-        assert device.send_request(path, headers).decode_json()["action"] == action
-        assert device.check_in()["action"] == action
+        answers = [device.send_request(path, headers).decode_json() for _ in range(3)]
+        assert [answer["action"] for answer in answers] == ["train", action, action]
 
 
 @pytest.mark.parametrize("repeats_report", [False, True])
-def test_month_of_failed_jobs_fits_the_share_of_jobs(repeats_report):
+def test_month_of_failed_jobs_fits_the_share_of_jobs_and_the_reserve(repeats_report):
     coordinator, failed_jobs, job_count = MemoryCoordinator(), FailedJobs(), 0
     change_settings(coordinator, CAP_SETTING, "policy.name=fedbuff")
     now_seconds = start_seconds = coordinator.get_time()
     while now_seconds < start_seconds + MONTH_SECONDS and job_count < 100:
         if repeats_report and job_count:
-            failed_jobs.record_failure("meter", now_seconds)
+            failed_jobs.record_failure(coordinator.state.metadata, "meter", now_seconds)
         wait_seconds = compute_wait_seconds(
             coordinator.state,
             JobAdmission(),
             None,
             frozenset(),
             now_seconds,
-            failure_seconds=failed_jobs.find_failure_time("meter"),
+            failures=failed_jobs.find_history("meter"),
         )
         if not wait_seconds:
             job_count += 1
             failed_jobs.record_job("meter")
-            failed_jobs.record_failure("meter", now_seconds)
+            failed_jobs.record_failure(coordinator.state.metadata, "meter", now_seconds)
         now_seconds += wait_seconds
     job_bytes = 3 * 4200  # The bodies are tiny.
-    assert 0.3 * CAP_BYTES < job_count * job_bytes < 0.6 * CAP_BYTES
+    assert 0.3 * CAP_BYTES < job_count * job_bytes < 0.7 * CAP_BYTES

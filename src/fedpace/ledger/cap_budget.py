@@ -17,8 +17,8 @@ from fedpace.ledger.data_usage import (
     compute_job_kibibytes,
 )
 
-# Shares of the cap. The remaining tenth is for jobs that a device abandons after its last update.
-_COUNTED_SHARE, _INFERENCE_SHARE, _CHECK_IN_SHARE = 0.6, 0.2, 0.1
+# Shares of the cap. The reserve is for jobs that a device abandons after its last update.
+_COUNTED_SHARE, _INFERENCE_SHARE, _CHECK_IN_SHARE, _RESERVE_SHARE = 0.6, 0.2, 0.1, 0.1
 # This part of the counted share is available on the first day, and the rest accrues evenly, so
 # that the fleet still learns at the end of the month.
 _INITIAL_ALLOWANCE_SHARE = 0.25
@@ -37,6 +37,14 @@ class CapBudget(NamedTuple):
     # Only under a low cap, where weekly inference downloads take a part of the counted share: the
     # bytes of one validation, which are about those of a job or more.
     slot_bytes: int = 0
+
+
+class FailureHistory(NamedTuple):
+    """One device's jobs that failed or were refused, as far as one node knows."""
+
+    job_count: int  # In the month of the last one.
+    time_seconds: float  # Of the last one.
+    is_last_job: bool  # The node has offered no job since.
 
 
 @functools.lru_cache(maxsize=16)
@@ -87,9 +95,15 @@ def compute_allowance_wait(
     return max(0.0, min(ready_seconds, month.end_seconds) - now_seconds)
 
 
-def compute_failed_job_interval(budget: CapBudget, upload_bytes: int, download_bytes: int) -> float:
-    """Return the time in which the allowance grows by a job that the ledger has not counted."""
-    job_bytes = 1024 * sum(compute_job_kibibytes(upload_bytes, download_bytes))
+def compute_failure_delay(
+    budget: CapBudget, cap_bytes: int, job_bytes: int, failure_count: int
+) -> float:
+    """Return the time between a month's failed job number `failure_count` and the next job.
+
+    The reserve covers the first ones. After those, the allowance must grow by a job.
+    """
+    if failure_count * job_bytes <= _RESERVE_SHARE * cap_bytes:
+        return 0.0
     return _MAX_MONTH_SECONDS * job_bytes / ((1 - _INITIAL_ALLOWANCE_SHARE) * budget.counted_bytes)
 
 

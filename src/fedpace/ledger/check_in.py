@@ -177,7 +177,7 @@ def _compute_job_wait(
     features: Set[Feature],
     now_seconds: float,
     device_id: str | None,
-    failure_seconds: float | None,
+    failures: cap_budget.FailureHistory | None,
 ) -> float:
     """Return the seconds until the data cap allows a job, or instead a validation if it may come.
 
@@ -189,12 +189,14 @@ def _compute_job_wait(
     compute_wait = partial(compute_cap_wait, metadata, device, now_seconds, device_id=device_id)
     wait_seconds = compute_wait(upload_bytes=upload_bytes, download_bytes=download_bytes)
     # An update that was accepted after the failure has reported its traffic.
-    if failure_seconds is not None and not (
-        device and device.history.arrival_time_seconds > failure_seconds
-    ):
-        budget = _get_cap_budget(metadata)
-        seconds = cap_budget.compute_failed_job_interval(budget, upload_bytes, download_bytes)
-        wait_seconds = max(wait_seconds, failure_seconds + seconds - now_seconds)
+    if failures and not (device and device.history.arrival_time_seconds > failures.time_seconds):
+        delay_seconds = cap_budget.compute_failure_delay(
+            _get_cap_budget(metadata),
+            metadata.settings.scheduling.monthly_data_cap_bytes,
+            1024 * sum(data_usage.compute_job_kibibytes(upload_bytes, download_bytes)),
+            failures.job_count * max(len(metadata.members), 1),  # Each node may have seen as many.
+        )
+        wait_seconds = max(wait_seconds, failures.time_seconds + delay_seconds - now_seconds)
     if Feature.VALIDATION in features and metadata.settings.validation.mode != "off":
         length = get_validation_bytes(metadata, features)
         if cap_budget.is_affordable(_get_cap_budget(metadata), length):
@@ -211,20 +213,15 @@ def compute_wait_seconds(
     *,
     is_excluded: bool = False,
     device_id: str | None = None,
-    failure_seconds: float | None = None,
+    failures: cap_budget.FailureHistory | None = None,
 ) -> float:
-    """Return the seconds that a device should wait before it asks again; 0 means train now.
-
-    `failure_seconds` is when its last job failed or was refused, if it did.
-    """
+    """Return the seconds that a device should wait before it asks again; 0 means train now."""
     metadata, wait_seconds = state.metadata, state.compute_check_in_wait(device, now_seconds)
     if is_excluded:  # It must still notice new inference weights, and the end of its exclusion.
         wait_seconds = min(metadata.settings.maximum_interval_seconds, _MAX_EXCLUDED_WAIT_SECONDS)
     cap_bytes = metadata.settings.scheduling.monthly_data_cap_bytes
     if cap_bytes and not wait_seconds:
-        wait_seconds = _compute_job_wait(
-            state, device, features, now_seconds, device_id, failure_seconds
-        )
+        wait_seconds = _compute_job_wait(state, device, features, now_seconds, device_id, failures)
         # The device must notice a higher cap, and new inference weights.
         wait_seconds = min(wait_seconds, _MAX_CAP_WAIT_SECONDS)
     wait_seconds = wait_seconds or admission.compute_wait_seconds(

@@ -1,4 +1,4 @@
-"""The devices whose last job ended without an accepted update, whose traffic no record counts.
+"""The jobs that ended without an accepted update, whose traffic no record counts.
 
 Only this node knows them. A device gets its wait with the answer that follows the failure, so
 another node or a restart shortens the wait to no less than that answer's.
@@ -6,22 +6,34 @@ another node or a restart shortens the wait to no less than that answer's.
 
 from collections import OrderedDict
 
-# Twice a fleet of 120,000, in about 35 MB. Beyond it, the oldest entry is dropped.
+from fedpace.ledger.cap_budget import FailureHistory
+from fedpace.ledger.data_usage import get_month
+from fedpace.ledger.state import Metadata
+
+# Twice a fleet of 120,000, in about 50 MB. Beyond it, the oldest entry is dropped.
 _MAX_DEVICE_COUNT = 250_000
 
 
 class FailedJobs:
     def __init__(self) -> None:
-        self._times: OrderedDict[int, float] = OrderedDict()  # By the hash of device_id.
+        self._histories: OrderedDict[int, FailureHistory] = OrderedDict()  # By hash of device_id.
 
-    def record_failure(self, device_id: str, now_seconds: float) -> None:
+    def record_failure(self, metadata: Metadata, device_id: str, now_seconds: float) -> None:
         """Only the first failure since the device's last job counts, as reports can repeat."""
-        self._times.setdefault(hash(device_id), now_seconds)
-        if len(self._times) > _MAX_DEVICE_COUNT:
-            self._times.popitem(last=False)
+        if not metadata.settings.scheduling.monthly_data_cap_bytes:
+            return
+        history = self._histories.get(key := hash(device_id))
+        if history is not None and history.is_last_job:
+            return
+        month = get_month(metadata.clock, now_seconds)
+        count = history.job_count if history and history.time_seconds >= month.start_seconds else 0
+        self._histories[key] = FailureHistory(count + 1, now_seconds, is_last_job=True)
+        if len(self._histories) > _MAX_DEVICE_COUNT:
+            self._histories.popitem(last=False)
 
     def record_job(self, device_id: str) -> None:
-        self._times.pop(hash(device_id), None)
+        if (history := self._histories.get(key := hash(device_id))) is not None:
+            self._histories[key] = history._replace(is_last_job=False)
 
-    def find_failure_time(self, device_id: str) -> float | None:
-        return self._times.get(hash(device_id))
+    def find_history(self, device_id: str) -> FailureHistory | None:
+        return self._histories.get(hash(device_id))

@@ -219,7 +219,7 @@ class CheckInService:
             now_seconds,
             is_excluded=is_excluded,
             device_id=device_id,
-            failure_seconds=activity.failed_jobs.find_failure_time(device_id),
+            failures=activity.failed_jobs.find_history(device_id),
         )
         if not seconds:
             activity.failed_jobs.record_job(device_id)

@@ -50,10 +50,9 @@ class FailureReports:
             versions = range(version, version + 1)
         elif FailureCode.INFERENCE in codes:
             versions = range(self._bound_offered_version(device_id, headers) + 1)
-        has_cap = self._replica.state.settings.scheduling.monthly_data_cap_bytes
-        if has_cap and codes != {FailureCode.INFERENCE}:
-            now_seconds = self._replica.clock.get_time()
-            self._services.activity.failed_jobs.record_failure(device_id, now_seconds)
+        if codes != {FailureCode.INFERENCE}:
+            metadata, now_seconds = self._replica.state.metadata, self._replica.clock.get_time()
+            self._services.activity.failed_jobs.record_failure(metadata, device_id, now_seconds)
         for code in codes:
             self._services.activity.failures.add_failure(
                 self._replica.state, device_id, code, versions

@@ -133,9 +133,9 @@ class Admission:
         known_version = max(refusal[1], next(iter(versions)))
         entry = versions.get(known_version) or replica.state.get_current_entry()
         now = replica.clock.get_time()
-        has_cap = replica.state.settings.scheduling.monthly_data_cap_bytes
-        if has_cap and HTTP_STATUS[refusal[2]] not in RETRYABLE_STATUSES:
-            self._activity.failed_jobs.record_failure(refusal[0], now)
+        if HTTP_STATUS[refusal[2]] not in RETRYABLE_STATUSES:
+            self._activity.failed_jobs.record_job(refusal[0])  # Another node may have offered it.
+            self._activity.failed_jobs.record_failure(replica.state.metadata, refusal[0], now)
         self._activity.record_refusal(
             RecentRefusal(now, replica.node_name, *refusal), now - entry.time_seconds
         )
