@@ -10,6 +10,6 @@
 
 **Failed attempt.** Reserving the whole length for every entry evicted an idle upload of 100 bytes from a spool that had room for it, which an existing test showed.
 
-**Cost.** By calculation, the default 4 GiB admits 18,400 simultaneous slow uploads of 200 KB per node. Before, more could start.
+**Cost.** By calculation, the default 4 GiB admits 18,400 simultaneous slow uploads of 200 KB per node. Before, more could start. The first case now finishes 92 uploads with the bytes of 253, since a refused upload has already sent its first range.
 
 **Test.** `tests/server/test_spool_limit.py`.

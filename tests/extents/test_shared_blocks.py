@@ -305,3 +305,11 @@ def is_unpruned(cluster, seal):
     return seal.sequence >= max(
         cluster.get_replica(name).state.metadata.pruned_sequence for name in VOTERS
     )
+
+
+async def test_reused_block_is_not_queued_for_repair(cluster):
+    shared_extents, queued_extents = set(cluster.metadata.get_last_seal().get_table_extents()), []
+    cluster.stores["node1"].repair_queue.add_extent = queued_extents.append
+    seal = await seal_update(cluster)
+    assert shared_extents.intersection(seal.get_extents())
+    assert shared_extents.isdisjoint(queued_extents)

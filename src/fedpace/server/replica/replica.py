@@ -79,6 +79,14 @@ class _SegmentCommit:
 _Operation = _SegmentCommit | tuple[records.JobRecord, ...] | None
 
 
+def _list_new_extents(state: LedgerState, record: Record) -> Sequence[records.Extent]:
+    """A seal also lists the table blocks that it shares with the last one."""
+    if not isinstance(record, records.SealRecord):
+        return record.get_extents()
+    shared_extents = set(state.get_last_seal().get_table_extents())
+    return [extent for extent in record.get_extents() if extent not in shared_extents]
+
+
 class Replica:
     """Implements `LedgerView`. Call `load_state`, then keep `run` running."""
 
@@ -436,6 +444,7 @@ class Replica:
     def _apply_record(self, data: bytes) -> None:
         sequence, record = self.state.sequence + 1, decode_record(data)
         first_number, previous_version = self.state.updates.next_number, self.state.version
+        extents = _list_new_extents(self.state, record)
         is_valid = apply_record(self.state, sequence, record)
         if (results := self._commit_results.get(data)) is not None:
             results.append(self.state.updates.next_number - first_number if is_valid else None)
@@ -477,7 +486,7 @@ class Replica:
                 | records.EraseRecord()
             ):
                 self.on_configuration_change()
-        self._store.observe_extents(record.get_extents())
+        self._store.observe_extents(extents)
 
     def _reserve_disk_space(self) -> None:
         extents = self.state.get_current_entry().get_extents()
