@@ -36,8 +36,13 @@ class InvariantChecker:
         if release := metadata.channels.release:
             assert release.offer.version > metadata.inference_version
         if metadata.format_version >= 5:
-            for candidate in metadata.serving.list_candidates():
-                assert candidate.version > metadata.inference_version
+            gate = metadata.serving
+            assert not gate.candidate or gate.candidate.version > metadata.inference_version
+            if trial := gate.trial:
+                # Probes also verify weights that the reported losses have served or superseded.
+                baseline = gate.baseline if trial.evidence == "probes" else None
+                served_version = baseline.version if baseline else metadata.inference_version
+                assert trial.candidate.version > trial.served_version == served_version
         if isinstance(record, records.PublicationRecord):
             assert "step_failed" not in metadata.outcome_counts
 

@@ -90,3 +90,12 @@ def test_gain_of_the_majority_does_not_hide_a_rise_of_the_mean(is_normalized):
 @pytest.mark.parametrize("is_normalized", [False, True], ids=["sgd", "adam"])
 def test_gain_of_all_devices_is_accepted(is_normalized):
     assert count_acceptances([-0.05, -0.05], is_normalized) >= 180
+
+
+def test_tie_of_the_recent_losses_is_decided_as_on_every_python_version():
+    """Before Python 3.12, the built-in sum of these losses is one unit in the last place lower."""
+    losses = [0.01] * 22 + [0.4] * 10
+    gate = ServingGate(recent_losses=[(1.0, loss) for loss in losses])
+    trial = Comparison(0, Evidence.PROBES, Candidate(1, None), 0, 0.0, 30, 60, 0)
+    reviewer = ProbeReviewer(gate, trial, _FLEET, ValidationSettings(), 2.0, False, Coverage.ALL)
+    assert not reviewer._has_usable_losses(2 * math.fsum(losses) / len(losses))

@@ -1,15 +1,13 @@
 """Guarantee 28: once any devices validate, probes alone serve no version."""
 
-import numpy as np
 import pytest
 from msgspec.structs import replace
 
 from fedpace.ledger import records
 from fedpace.ledger.snapshot import encode_snapshot
 from fedpace.protocol.messages import Feature
-from fedpace.serving.census import panel
 from fedpace.serving.census.coverage import represents_fleet
-from fedpace.serving.census.state import Trait
+from fedpace.serving.census.state import Census, Trait
 from fedpace.serving.check_ins import build_job_record, should_ask_device
 from tests.serving.test_probes import DEVICE_COUNT, ProbedFleet
 from tests.support.validation import replay_log
@@ -113,11 +111,11 @@ def test_device_that_has_only_uploaded_does_not_count_against_the_validators():
     """An upgrade or an exclusion empties the census while jobs are in progress."""
     fleet = ValidatingFleet(DEVICE_COUNT, 1.02)
     fleet.train_versions(5)
-    census = fleet.state.metadata.census
-    panel.remove_devices(census, np.ones(DEVICE_COUNT, bool))
+    census = fleet.state.metadata.census = Census()
     fleet.unlogged_ids = DEVICE_IDS[4:]
     fleet.train_versions(30)
     assert {item.evidence for item in fleet.state.gate.decisions} == {"validation"}
+    assert represents_fleet(census, Trait.VALIDATES)
     fleet.unlogged_ids, fleet.validator_ids = [], DEVICE_IDS[:4]
     fleet.train_version()
     assert not represents_fleet(census, Trait.VALIDATES)

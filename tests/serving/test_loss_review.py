@@ -7,12 +7,12 @@ from msgspec.structs import replace
 from fedpace.errors import CorruptionError
 from fedpace.ledger import records
 from fedpace.ledger.snapshot import encode_snapshot
-from fedpace.serving import loss_review
+from fedpace.serving import loss_review, trials
 from fedpace.serving.census import panel
 from fedpace.serving.census.absence import has_cohort_departed
 from fedpace.serving.census.state import Census
 from fedpace.serving.loss_level import is_rise_excluded
-from fedpace.serving.state import QueuedCandidate
+from fedpace.serving.state import Candidate, QueuedCandidate
 from tests.policy.properties.fleets import ControlledFleet
 from tests.policy.properties.quadratic_task import QuadraticTask
 from tests.rollout.test_pins import prepare_pin
@@ -90,6 +90,25 @@ def test_losses_of_earlier_versions_do_not_hide_those_of_the_candidate(
     assert is_rise_excluded(gate.loss_level)
     loss_review.review_losses(fleet.state, has_lagging_statistics=False)
     assert (fleet.state.inference_version == version) == is_served
+
+
+@pytest.mark.parametrize("is_equal", [True, False], ids=["equal_weights", "earlier_version"])
+def test_losses_leave_no_outdated_candidate(fleet, is_equal):
+    metadata, gate = fleet.state.metadata, fleet.state.gate
+    queued = gate.candidate
+    gate.queue = [QueuedCandidate(queued)]
+    loss_review.record_reports(metadata, [(queued.version, 1.0, gate.loss_level.reference)] * 232)
+    gate.candidate = replace(queued, version=queued.version + 1) if is_equal else gate.baseline
+    loss_review.review_losses(fleet.state, has_lagging_statistics=False)
+    assert (fleet.state.inference_version, gate.candidate) == (queued.version, None)
+
+
+def test_no_trial_starts_between_equal_weights(fleet):
+    metadata, gate = fleet.state.metadata, fleet.state.gate
+    trials.cancel_trial(metadata)
+    gate.candidate, gate.probe_credit = Candidate(metadata.version, metadata.inference), 1.0
+    trials.start_trial_if_due(metadata, records.Evidence.PROBES)
+    assert (gate.trial, gate.candidate) == (None, None)
 
 
 @pytest.mark.parametrize(

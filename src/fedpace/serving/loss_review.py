@@ -114,8 +114,11 @@ def review_losses(state: LedgerState, *, has_lagging_statistics: bool) -> None:
         and not has_group_departed(state, gate.queue[0].candidate.version)
     ):
         _serve_candidate(metadata, gate.queue.pop(0).candidate)
-        is_served = gate.candidate and gate.candidate.weights.digest == metadata.inference.digest
-        if is_served and not is_format_4(metadata):
+        is_outdated = gate.candidate is not None and (
+            gate.candidate.version <= metadata.inference_version
+            or gate.candidate.weights.digest == metadata.inference.digest
+        )
+        if is_outdated and not is_format_4(metadata):
             gate.candidate = None
     if gate.candidate is not None and len(gate.queue) < _MAX_QUEUE_LENGTH and _is_due(metadata):
         time_seconds = 0.0 if is_format_4(metadata) else now_seconds
