@@ -45,7 +45,7 @@ class FlowerClient:
 
     def fit(self, parameters, config):
         result = self._train(Job({}, 0))
-        return parameters, 0 if result is None else result.sample_count, {}
+        return ([], 0, {}) if result is None else (parameters, result.sample_count, {})
 
     def evaluate(self, parameters, config):
         return *self._validate({"mean": parameters[1]}), {}

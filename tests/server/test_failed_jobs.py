@@ -6,7 +6,7 @@ from fedpace.ledger.check_in import compute_wait_seconds
 from fedpace.policy.admission import JobAdmission
 from fedpace.server.failed_jobs import FailedJobs
 from tests.support.core import MemoryCoordinator
-from tests.support.raw_device import RawDevice, assert_refusal, create_payload
+from tests.support.raw_device import RawDevice, assert_refusal, create_payload, get_admin_json
 from tests.support.rollout import change_settings
 
 CAP_BYTES, MONTH_SECONDS = 200_000, 31 * 86400
@@ -51,3 +51,16 @@ def test_month_of_failed_jobs_fits_the_share_of_jobs_and_the_reserve(repeats_rep
         now_seconds += wait_seconds
     job_bytes = 3 * 4200  # The bodies are tiny.
     assert 0.3 * CAP_BYTES < job_count * job_bytes < 0.7 * CAP_BYTES
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only the client counts its ranges")
+def test_ranges_of_a_released_client_count_towards_the_data_cap(start_cluster):
+    connection = start_cluster(settings=[CAP_SETTING]).connection
+    device, payload = RawDevice(connection), create_payload()
+    base = device.check_in()
+    responses = [device.upload_range(base, payload, index, index + 4) for index in range(0, 256, 4)]
+    if responses[-1].status != 200:
+        raise RuntimeError(responses[-1].body)
+    usage = get_admin_json(connection, "status")["scheduling"]["monthly_bytes"]
+    # Each request has at least 400 bytes of headers.
+    assert usage["uploaded"]["maximum"] + usage["downloaded"]["maximum"] > 400 * len(responses)

@@ -111,3 +111,12 @@ async def test_further_failures_count_once_each(coordinator):
     for headers in ({"further-failures": "No-Data"}, {"failed-version": "-1"}):
         with pytest.raises(RefusedError, match=next(iter(headers))):
             await node.check_in(FAILURE | headers)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="released firmware names no version")
+async def test_released_firmware_that_has_not_installed_its_offer_is_not_charged(coordinator):
+    start_stage(coordinator)
+    node = Node(coordinator, is_embedded=True)
+    position = (await node.check_in({"position": 0})).position
+    # It still predicts with version 0, and sends what a device that fails on version 1 sends.
+    assert not await node.is_charged({"position": position})

@@ -110,10 +110,12 @@ class _Adapter:
         if arrays := flower_client.get_parameters(dict(config)):
             self._check_shapes("get_parameters", arrays)
 
-    def train(self, job: Job) -> TrainingResult:
+    def train(self, job: Job) -> TrainingResult | None:
         arrays, sample_count, metrics = self._client.fit(
             self._list_arrays(job.tensors), {**self._config, **job.configuration}
         )
+        if sample_count == 0:  # Flower's own `fit` returns no arrays either.
+            return None
         self._check_shapes("fit", arrays)
         if self._loss_metric is not None and self._loss_metric not in metrics:
             raise InputError(f"loss_metric={self._loss_metric!r} is not among {list(metrics)}")
