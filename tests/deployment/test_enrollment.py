@@ -177,3 +177,27 @@ def test_json_lines_keep_identifiers_that_look_like_formatted_numbers(tmp_path):
     path = tmp_path / "devices.jsonl"
     path.write_text('{"device_id": "1200345.0"}\n')
     assert list(read_device_labels(path, None, []).changes) == ["1200345.0"]
+
+
+@pytest.mark.parametrize("form", ['="{}"', '"=""{}"""', '=T("{}")', "'{}", "'{}'", '"\t{}"'])
+def test_marks_of_text_are_no_part_of_an_identifier_or_a_label(tmp_path, form):
+    header = '="serial",firmware\n'
+    (path := tmp_path / "devices.csv").write_text(
+        header + f"{form.format('0012')},{form.format('2.10')}"
+    )
+    assert read_device_labels(path, None, None).changes == {"0012": ("firmware=2.10",)}
+
+
+@pytest.mark.parametrize(
+    ("rows", "expected_text"),
+    [
+        ("a,2.10E+00", "firmware='2.10E\\+00' is a number"),
+        ("894412345678901000,1\n894412345678902000,1", "only zeros after its first 15 digits"),
+    ],
+)
+def test_numbers_that_a_spreadsheet_has_changed_are_refused(tmp_path, rows, expected_text):
+    (path := tmp_path / "devices.csv").write_text(f"serial,firmware\n{rows}")
+    with pytest.raises(InputError, match=expected_text):
+        read_device_labels(path, None, None)
+    path.write_text("serial,firmware\n894412345678901000,1\n894412345678901001,1")
+    assert len(read_device_labels(path, None, None).changes) == 2

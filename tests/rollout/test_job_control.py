@@ -5,13 +5,16 @@ import numpy as np
 import pytest
 
 from fedpace.errors import InputError
+from fedpace.ledger.devices import compute_device_key
 from fedpace.ledger.machine import apply_record
 from fedpace.ledger.records import SettingsRecord
 from fedpace.ledger.scheduling_settings import SchedulingSettings
 from fedpace.ledger.settings import Settings
 from fedpace.monitoring.rollout import summarize_rollout
+from fedpace.protocol.labels import format_label, unify_spellings
 from fedpace.protocol.messages import FailureCode, Feature
 from fedpace.rollout.failures import FailureTally
+from fedpace.rollout.membership import count_devices, is_excluded
 from fedpace.rollout.settings import JobSettings, RolloutSettings
 from fedpace.serving.census import panel
 from fedpace.simulation.scenario import TaskSpec
@@ -198,3 +201,21 @@ def test_simulated_fleet_follows_its_plan_configuration_and_exclusion():
     assert first.startswith("Version 1 was released to 50%")
     assert second.startswith("Version 1 was released to every device")
     assert second_seconds - first_seconds >= 3600
+
+
+@pytest.mark.parametrize("format_version", [4, 5])
+@pytest.mark.parametrize(
+    "spellings",
+    [("Großbach", "GROSSBACH"), ("Iğdır", "IĞDIR"), ("İzmir", "izmir"), ("ᾳδη", "ΑΙΔΗ")],  # noqa: RUF001
+)
+def test_selector_ignores_letter_case_beyond_lower_case(spellings, format_version):
+    coordinator = MemoryCoordinator(format_version=format_version)
+    changes = {name: (format_label("region", name),) for name in (*spellings, "other")}
+    store_labels(coordinator, changes)
+    change_settings(coordinator, f"jobs.excluded=['region={spellings[0]}']")
+    excluded = [is_excluded(coordinator.state, compute_device_key(name)) for name in changes]
+    assert excluded == [True, format_version >= 5, False]
+    assert count_devices(coordinator.state, coordinator.state.settings.jobs.excluded) == sum(
+        excluded
+    )
+    assert len(set(unify_spellings(changes, []).values())) == 2

@@ -203,3 +203,11 @@ async def test_audit_lists_only_the_first_copy_of_a_repeated_record():
     source = HistorySource(History([], encoded, 0, None, 0), None)
     entries = [entry async for entry in iterate_attributions(source)]
     assert entries[::-1] == [record.attribution for record in listed]
+
+
+async def test_integer_replaces_an_equal_float_of_the_configuration(connection):
+    async with create_admin_client(connection) as client:
+        for text in ("2.0", "2"):
+            await change_settings(client, f"jobs.configuration.epoch_count={text}")
+            configuration = (await client.get_metadata()).settings.jobs.configuration
+            assert repr(configuration["epoch_count"]) == text

@@ -351,3 +351,33 @@ def test_intervals_that_end_at_hour_24_belong_to_their_day(tmp_path, pattern, ti
     ]
     text = format_rows([["time", "a"], *rows])
     assert read_text(tmp_path, text, time_format=time_format) == {"a": SERIES["a"]}
+
+
+def format_meter_days(loads: np.ndarray) -> str:
+    header = ["id", "date", *(f"{hour}:00" for hour in range(24))]
+    rows = [[f"m{meter}", day, *loads[meter, day]] for meter, day in np.ndindex(loads.shape[:2])]
+    return format_rows([header, *rows])
+
+
+@pytest.mark.parametrize("code", [999, -9999, 999_999, 2**32 - 1])
+@pytest.mark.parametrize(
+    "indexes", [np.s_[0, 1, 5], np.s_[:, 1, 5], np.s_[0, 1:], np.s_[0, 1:, 23]]
+)
+def test_error_code_is_refused_or_dropped_with_its_day(
+    tmp_path: Path, code: int, indexes: Any
+) -> None:
+    loads = np.random.default_rng(0).uniform(0.1, 2, (3, 3, 24)).round(2)
+    loads[indexes] = code
+    with pytest.raises(InputError, match=f"meter 'm0' has the value {code}, .* outlier_days=drop"):
+        read_text(tmp_path, format_meter_days(loads))
+    kept = read_text(tmp_path, format_meter_days(loads), outlier_days="drop")["m0"]
+    assert kept == pytest.approx(loads[0][(loads[0] != code).all(axis=1)].ravel())
+    assert len(read_text(tmp_path, format_meter_days(loads), outlier_days="keep")["m0"]) == 72
+
+
+def test_switched_and_large_loads_are_no_error_codes(tmp_path: Path) -> None:
+    loads = np.random.default_rng(0).uniform(0.1, 2, (5, 3, 24)).round(2)
+    loads[0, :, :20] = 0.001
+    loads[1] *= 5000
+    loads[1, 0, 0] = 1
+    assert all(len(days) == 72 for days in read_text(tmp_path, format_meter_days(loads)).values())

@@ -10,7 +10,7 @@ from fedpace.cli.control import record_serving_change, record_version
 from fedpace.cli.options import InstallationArgument, JsonOption, YesOption, confirm_action
 from fedpace.cli.output import print_json, print_table, print_warning, warn_if_unreadable
 from fedpace.errors import InputError
-from fedpace.protocol.labels import parse_selector
+from fedpace.protocol.labels import fold_label, parse_selector
 
 if TYPE_CHECKING:
     from fedpace.ledger.settings import Settings
@@ -133,17 +133,19 @@ def include_devices(directory: InstallationArgument, selectors: _SelectorsArgume
     """Undo `fedpace jobs exclude` with the same labels."""
     from fedpace.deployment.sources import call_admin_api
 
-    removed = set(map(parse_selector, selectors))
+    removed = {parse_selector(text).fold_case() for text in selectors}
     excluded = call_admin_api(
         directory, lambda client: client.get_metadata()
     ).settings.jobs.excluded
-    for selector in removed - set(map(parse_selector, excluded)):
+    for selector in removed - {parse_selector(text).fold_case() for text in excluded}:
         print_warning(f"{selector} was not excluded")
     _change_section(
         directory,
         "jobs",
         lambda old: {
-            "excluded": [text for text in old.excluded if parse_selector(text) not in removed]
+            "excluded": [
+                text for text in old.excluded if parse_selector(text).fold_case() not in removed
+            ]
         },
     )
 
@@ -166,8 +168,10 @@ def _normalize_selectors(directory: Path, texts: list[str]) -> list[str]:
 
     selectors = list(dict.fromkeys(map(parse_selector, texts)))
     counts = call_admin_api(directory, lambda client: client.get_metadata()).labels.count_devices()
-    for label in sorted({label for item in selectors for label in item.labels} - counts.keys()):
-        print_warning(f"no device has the label {label}; see `fedpace label list`")
+    known_labels = set(map(fold_label, counts))
+    for label in sorted({label for item in selectors for label in item.labels}):
+        if fold_label(label) not in known_labels:
+            print_warning(f"no device has the label {label}; see `fedpace label list`")
     return list(map(str, selectors))
 
 

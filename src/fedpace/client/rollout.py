@@ -8,7 +8,7 @@ from fedpace.client.admin import AdminClient
 from fedpace.errors import FedpaceError, UnavailableError
 from fedpace.ledger.records import encode_record
 from fedpace.ledger.state import Metadata
-from fedpace.protocol.labels import LabelSet
+from fedpace.protocol.labels import LabelSet, unify_spellings
 from fedpace.protocol.rollout_status import ChannelRequest
 from fedpace.rollout.labels import build_label_records
 
@@ -22,6 +22,7 @@ async def change_device_labels(client: AdminClient, changes: Mapping[str, LabelS
     """
     metadata = await client.get_metadata()
     revision = metadata.labels.revision
+    changes = unify_spellings(changes, metadata.labels.count_devices())
     for record in build_label_records(changes, metadata.labels, metadata.format_version):
         encode_record(record, metadata.format_version)  # An older node cannot explain this.
         for _ in range(_MAX_ATTEMPT_COUNT):

@@ -4,7 +4,7 @@ import csv
 import functools
 import json
 import re
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from pathlib import Path
 from typing import NamedTuple
 
@@ -32,10 +32,13 @@ ID_COLUMNS = (
 # These names also occur as values, in columns such as `type` and `interface`.
 _VALUE_WORDS = ("serial", "device", "meter")
 # What a spreadsheet saves after it has read a serial as a number: 1.2E+11, 1,200,345 or 1200345.0.
+_EXPONENT_PATTERN = re.compile(r"[0-9]([.,][0-9]+)?E\+[0-9]{2,}", re.IGNORECASE)
 _FORMATTED_NUMBER_PATTERN = re.compile(
-    r"[0-9]([.,][0-9]+)?E\+[0-9]{2,}|[1-9][0-9]{0,2}(,[0-9]{3})+|[1-9][0-9]{3,}[.,]0+",
+    rf"{_EXPONENT_PATTERN.pattern}|"
+    r"[1-9][0-9]{0,2}(,[0-9]{3})+|[1-9][0-9]{3,}[.,]0+",
     re.IGNORECASE,
 )
+_SPREADSHEET_DIGIT_COUNT, _MIN_ZERO_COUNT = 15, 3
 _FORMULA_ERROR_PATTERN = re.compile(r"#(N/A|NAME\?|(DIV/0|NULL|NUM|REF|SPILL|VALUE)!)")
 # A spreadsheet evaluates a cell that starts with one of these; the apostrophe is the escape.
 _ESCAPED_PREFIXES = ("=", "+", "-", "@", "'")
@@ -99,6 +102,11 @@ class _LabelColumns:
 def _format_labels(names: tuple[str, ...], cells: tuple[str, ...]) -> LabelSet:
     for name, cell in zip(names, cells, strict=False):
         _check_formula_error(name, cell)
+        if _EXPONENT_PATTERN.fullmatch(cell):
+            raise InputError(
+                f"{name}={cell!r} is a number that a spreadsheet has reformatted; format the "
+                "column as text and export it again"
+            )
     return tuple(map(format_label, names, cells))
 
 
@@ -143,6 +151,8 @@ def read_device_labels(
                 f"{path}, line {line_number}: device_id={device_id!r} has {', '.join(labels)}, "
                 f"but an earlier line gives it {', '.join(earlier_labels)}"
             )
+    if not is_json_lines:
+        _check_rounded_digits(path, changes)
     if not changes:
         raise InputError(f"{path} has no rows below its header")
     return DeviceLabels(changes, label_columns.other_columns)
@@ -158,6 +168,18 @@ def _check_spreadsheet_identifier(device_id: str) -> None:
         raise InputError(
             f"device_id={device_id!r} is a number that a spreadsheet has rounded or reformatted; "
             "format the column as text and export it again, or use a .jsonl file if it is exact"
+        )
+
+
+def _check_rounded_digits(path: Path, device_ids: Iterable[str]) -> None:
+    """A spreadsheet keeps 15 digits of a number, and replaces the others with zeros."""
+    long_ids = [item for item in device_ids if item.isdecimal() and item[_SPREADSHEET_DIGIT_COUNT:]]
+    endings = "".join(item[_SPREADSHEET_DIGIT_COUNT:] for item in long_ids)
+    if len(endings) >= _MIN_ZERO_COUNT and not endings.strip("0"):
+        raise InputError(
+            f"{path}: every long device_id, such as {long_ids[0]!r}, has only zeros after its "
+            f"first {_SPREADSHEET_DIGIT_COUNT} digits, as when a spreadsheet has rounded it; "
+            "format the column as text and export it again, or use a .jsonl file if they are exact"
         )
 
 

@@ -17,6 +17,8 @@ MAX_TITLE_LINE_COUNT = 1000
 TOTAL_NAMES = frozenset({"total", "sum"})  # Of a spreadsheet's summary row or column.
 _DELIMITERS = ",;\t|"
 _FENCE_PATTERN = re.compile(r"`{3,}\w*")  # Left over from a Markdown code block.
+# A formula that keeps a spreadsheet from reading its text as a number: ="0012" or =T("0012").
+_TEXT_FORMULA_PATTERN = re.compile(r'=(?P<call>T\()?"(?P<text>(?:[^"]|"")*)"(?(call)\))', re.I)
 
 
 class MissingHeaderError(InputError):
@@ -119,8 +121,17 @@ def _parse_header(index: int, line: str, key_names: Sequence[str]) -> _Header | 
     return None
 
 
+def _clean_cell(cell: str) -> str:
+    """Remove what marks a cell as text: a formula around it, or an apostrophe before a digit."""
+    if (cell := cell.strip())[:1] not in ("=", "'"):
+        return cell
+    if match := _TEXT_FORMULA_PATTERN.fullmatch(cell):
+        return match["text"].replace('""', '"').strip()
+    return cell[1:].removesuffix("'") if cell[0] == "'" and cell[1:2].isdigit() else cell
+
+
 def _normalize_columns(cells: Sequence[str]) -> list[str]:
-    columns = [normalize_column_name(cell) for cell in cells]
+    columns = [normalize_column_name(_clean_cell(cell)) for cell in cells]
     while columns and not columns[-1]:
         columns.pop()
     return columns
@@ -136,7 +147,7 @@ def _create_table(
 
     def read_rows() -> Iterator[tuple[int, list[str]]]:
         for line_number, record in records:
-            cells = [cell.strip() for cell in record]
+            cells = list(map(_clean_cell, record))
             if any(cells[len(columns) :]):
                 raise InputError(
                     f"{path}, line {line_number}: found {len(cells)} cells separated by "

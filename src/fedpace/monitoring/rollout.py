@@ -74,7 +74,7 @@ def _describe_release(state: LedgerState, release: Release, now_seconds: float) 
 
 def _describe_labels(state: LedgerState) -> Iterator[LabelStatus]:
     catalog, excluded_counts = state.metadata.labels, Counter[str]()
-    for index in compute_shares(catalog, state.settings.jobs.excluded).nonzero()[0].tolist():
+    for index in compute_shares(state.metadata, state.settings.jobs.excluded).nonzero()[0].tolist():
         for label in (ALL_DEVICES, *catalog.label_sets[index]):
             excluded_counts[label] += catalog.device_counts[index]
     counts = {ALL_DEVICES: count_devices(state, [EVERY_DEVICE]), **catalog.count_devices()}

@@ -7,7 +7,7 @@ labels, separated by commas: `1%`, `region=north` or `10%,region=north,firmware=
 import functools
 import re
 import unicodedata
-from collections.abc import Collection
+from collections.abc import Collection, Iterable, Mapping
 from typing import NamedTuple
 
 from fedpace.errors import InputError
@@ -38,6 +38,9 @@ class Selector(NamedTuple):
     def get_share(self, device_labels: Collection[str]) -> float:
         return self.share if all(label in device_labels for label in self.labels) else 0.0
 
+    def fold_case(self) -> "Selector":
+        return Selector(self.share, tuple(map(fold_label, self.labels)))
+
     def __str__(self) -> str:
         share = f"{100 * self.share:.6f}".rstrip("0").rstrip(".") + "%"
         return ",".join(self.labels if self.labels and self.share == 1 else (share, *self.labels))
@@ -66,6 +69,16 @@ def format_label(name: str, value: str) -> str:
     return f"{name}={value}"
 
 
+@functools.lru_cache(maxsize=4 * MAX_LABEL_COUNT)
+def fold_label(label: str) -> str:
+    """Return what two labels in normal form share if they differ only in letter case.
+
+    The normal form is only in lower case, which differs from that of the same word in capitals for
+    a sharp s, a Turkish dotless or dotted i, and some Greek letters.
+    """
+    return unicodedata.normalize("NFKC", label.upper().casefold().replace("i\u0307", "i"))
+
+
 def parse_label(text: str) -> str:
     """Return the normal form of `name=value`."""
     name, separator, value = text.partition("=")
@@ -82,6 +95,18 @@ def change_labels(labels: LabelSet, change: LabelSet) -> LabelSet:
     """Return `labels` with the values of `change`, in which an empty value removes the label."""
     by_name = {get_label_name(label): label for label in (*labels, *change)}
     return tuple(sorted(label for label in by_name.values() if not label.endswith("=")))
+
+
+def unify_spellings(
+    changes: Mapping[str, LabelSet], known_labels: Iterable[str]
+) -> dict[str, LabelSet]:
+    """Replace each label with the known or first one that differs only in letter case."""
+    spellings = {fold_label(label): label for label in known_labels}
+    unified = {
+        change: tuple(spellings.setdefault(fold_label(label), label) for label in change)
+        for change in dict.fromkeys(changes.values())
+    }
+    return {device_id: unified[change] for device_id, change in changes.items()}
 
 
 def validate_label_sets(label_sets: Collection[LabelSet], *, is_partial: bool = False) -> None:

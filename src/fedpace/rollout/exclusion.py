@@ -29,7 +29,7 @@ def update_census(state: LedgerState, shard_indexes: Iterable[int] = range(SHARD
     metadata = state.metadata
     if not (selectors := metadata.settings.jobs.excluded):
         return
-    is_set_excluded = compute_shares(metadata.labels, selectors) > 0
+    is_set_excluded = compute_shares(metadata, selectors) > 0
     # The panel lacks the part of a key that selects its shard.
     keys = panel.get_rows(metadata.census)["key"].copy()
     is_removed = np.zeros(len(keys), np.bool_)

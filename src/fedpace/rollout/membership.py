@@ -11,8 +11,14 @@ from fedpace.ledger.devices import compute_device_key
 from fedpace.ledger.key_index import DeviceKey, IntegerColumn
 from fedpace.ledger.rows import Rows
 from fedpace.ledger.state import LedgerState, Metadata
-from fedpace.protocol.labels import MAX_LABEL_SET_COUNT, LabelSet, parse_selector
-from fedpace.rollout.state import LabelCatalog, Release
+from fedpace.protocol.labels import (
+    MAX_LABEL_SET_COUNT,
+    LabelSet,
+    Selector,
+    fold_label,
+    parse_selector,
+)
+from fedpace.rollout.state import Release
 
 EVERY_DEVICE = "100%"
 
@@ -26,14 +32,32 @@ def compute_position(key_high: int | IntegerColumn) -> float | NDArray[np.float6
 
 
 @functools.lru_cache(maxsize=4 * MAX_LABEL_SET_COUNT)  # Each check-in asks during a release.
-def get_share(selectors: tuple[str, ...], labels: LabelSet) -> float:
+def get_share(selectors: tuple[str, ...], labels: LabelSet, format_version: int) -> float:
     """Return the share of the devices with `labels` that any of `selectors` matches."""
-    return max((parse_selector(text).get_share(labels) for text in selectors), default=0.0)
+    labels = _fold_labels(labels, format_version)
+    return max(
+        (item.get_share(labels) for item in _parse_selectors(selectors, format_version)),
+        default=0.0,
+    )
+
+
+def _fold_labels(labels: LabelSet, format_version: int) -> LabelSet:
+    """Before format 5, a selector matches only a label with the same normal form."""
+    return tuple(map(fold_label, labels)) if format_version >= 5 else labels
+
+
+def _parse_selectors(texts: Sequence[str], format_version: int) -> list[Selector]:
+    return [
+        item._replace(labels=_fold_labels(item.labels, format_version))
+        for item in map(parse_selector, texts)
+    ]
 
 
 def is_selected(state: LedgerState, selectors: Sequence[str], key: DeviceKey) -> bool:
     labels = state.metadata.labels.label_sets[state.labels.find_row(key)[0]]
-    return bool(compute_position(key[0]) < get_share(tuple(selectors), labels))
+    return bool(
+        compute_position(key[0]) < get_share(tuple(selectors), labels, state.format_version)
+    )
 
 
 def find_release(state: LedgerState, key: DeviceKey) -> Release | None:
@@ -41,7 +65,8 @@ def find_release(state: LedgerState, key: DeviceKey) -> Release | None:
     if (release := state.metadata.channels.release) is None:
         return None
     set_index, tag = state.labels.find_row(key)
-    share = get_share(tuple(release.stages), state.metadata.labels.label_sets[set_index])
+    labels = state.metadata.labels.label_sets[set_index]
+    share = get_share(tuple(release.stages), labels, state.format_version)
     return release if tag == release.tag or compute_position(key[0]) < share else None
 
 
@@ -49,7 +74,7 @@ def compute_release_tags(metadata: Metadata, rows: Rows) -> NDArray[np.uint16]:
     """Return the tags with which these label rows keep their channel under any other labels."""
     if (release := metadata.channels.release) is None:
         return np.zeros(len(rows), np.uint16)
-    shares = compute_shares(metadata.labels, release.stages)[rows["set_index"]]
+    shares = compute_shares(metadata, release.stages)[rows["set_index"]]
     is_member = compute_position(rows["key"]) < shares
     is_member |= rows["release_tag"] == release.tag
     return np.where(is_member, release.tag, 0).astype(np.uint16)
@@ -77,15 +102,18 @@ def count_devices(
     """
     catalog = state.metadata.labels
     counts = [max(len(state.devices) - sum(catalog.device_counts), 0), *catalog.device_counts[1:]]
-    shares = compute_shares(catalog, selectors) - compute_shares(catalog, other_selectors)
+    shares = compute_shares(state.metadata, selectors)
+    shares -= compute_shares(state.metadata, other_selectors)
     return round(math.fsum((np.maximum(shares, 0.0) * counts).tolist()))
 
 
-def compute_shares(catalog: LabelCatalog, selectors: Sequence[str]) -> NDArray[np.float64]:
-    """Return `get_share` for each label set of `catalog`."""
-    shares = np.zeros(len(catalog.label_sets))
-    for selector in map(parse_selector, selectors):
-        indexes, match_counts = _index_labels(tuple(catalog.label_sets)), np.zeros(len(shares))
+def compute_shares(metadata: Metadata, selectors: Sequence[str]) -> NDArray[np.float64]:
+    """Return `get_share` for each label set of `metadata.labels`."""
+    label_sets, format_version = metadata.labels.label_sets, metadata.format_version
+    shares = np.zeros(len(label_sets))
+    for selector in _parse_selectors(selectors, format_version):
+        indexes = _index_labels(tuple(label_sets), format_version)
+        match_counts = np.zeros(len(shares))
         for label in selector.labels:
             match_counts[indexes.get(label, [])] += 1
         shares = np.maximum(shares, selector.share * (match_counts == len(selector.labels)))
@@ -93,9 +121,9 @@ def compute_shares(catalog: LabelCatalog, selectors: Sequence[str]) -> NDArray[n
 
 
 @functools.lru_cache(maxsize=1)
-def _index_labels(label_sets: tuple[LabelSet, ...]) -> dict[str, list[int]]:
+def _index_labels(label_sets: tuple[LabelSet, ...], format_version: int) -> dict[str, list[int]]:
     indexes: dict[str, list[int]] = {}
     for index, labels in enumerate(label_sets):
-        for label in labels:
+        for label in _fold_labels(labels, format_version):
             indexes.setdefault(label, []).append(index)
     return indexes

@@ -1,5 +1,7 @@
 """Turns readings into complete days. Every merged, filled or scaled value comes from here."""
 
+import math
+
 import numpy as np
 from numpy.typing import NDArray
 
@@ -17,6 +19,8 @@ MAX_MISSING_SHARE = 0.1
 _MIN_INTERVAL_RATIO = 1.4
 # Of one difference of a register, to the sum of all its others.
 _MAX_JUMP_RATIO = 10
+_MIN_OUTLIER_RATIO, _MAX_ERROR_CODE_COUNT = 100, 3
+_PEAK_QUANTILE = 0.9
 
 
 def arrange_days(
@@ -94,11 +98,55 @@ def compute_loads(
         loads = {
             meter: _compute_consumption(meter, rows, options) for meter, rows in meters.items()
         }
-        return {meter: rows for meter, rows in loads.items() if len(rows)}
+        loads = {meter: rows for meter, rows in loads.items() if len(rows)}
+        keeps_jumps = options.register_faults == "keep" and not options.outlier_days
+        return loads if keeps_jumps else _remove_outlier_days(loads, options)
     meters = {meter: _fill_gaps(rows) for meter, rows in meters.items()}
     if options.cumulative is None:
         _refuse_registers(meters, options)
-    return meters
+    return _remove_outlier_days(meters, options)
+
+
+def _remove_outlier_days(
+    meters: dict[str, Float64Array], options: ReadingsOptions
+) -> dict[str, Float64Array]:
+    """A meter's load is divided by its mean, so one error code would flatten all its other days."""
+    magnitudes = {meter: np.sort(np.abs(days[days != 0])) for meter, days in meters.items()}
+    peaks = [
+        np.quantile(item, _PEAK_QUANTILE, method="lower")
+        for item in magnitudes.values()
+        if len(item)
+    ]
+    if options.outlier_days == "keep" or not peaks:
+        return meters
+    kept, fleet_peak = {}, float(np.quantile(peaks, 0.5, method="lower"))
+    for meter, days in meters.items():
+        bound = _find_outlier_bound(magnitudes[meter], fleet_peak) if len(days) > 1 else math.inf
+        is_outlier = np.abs(days) >= bound
+        if is_outlier.any() and not options.outlier_days:
+            value = max(days[is_outlier], key=abs)
+            raise InputError(
+                f"{options.path}: meter {meter!r} has the value {value:.10g}, which is over "
+                f"{_MIN_OUTLIER_RATIO} times its other readings and may be an error code; set "
+                "outlier_days=drop to omit such days, or outlier_days=keep to use them"
+            )
+        if len(rows := days[~is_outlier.any(axis=1)] if is_outlier.any() else days):
+            kept[meter] = rows
+    return kept
+
+
+def _find_outlier_bound(magnitudes: Float64Array, fleet_peak: float) -> float:
+    """Return the first of the sorted `magnitudes` above a wide gap, or infinity.
+
+    A load that is switched on and off has a gap too, so the value must also be far above the usual
+    peak of the fleet. A large consumer's many different values above a gap are its load.
+    """
+    references = np.maximum(magnitudes[:-1], fleet_peak)
+    for index in np.flatnonzero(magnitudes[1:] >= _MIN_OUTLIER_RATIO * references) + 1:
+        is_minority = 2 * index > len(magnitudes)
+        if is_minority or len(np.unique(magnitudes[index:])) <= _MAX_ERROR_CODE_COUNT:
+            return float(magnitudes[index])
+    return math.inf
 
 
 def _select_complete_days(

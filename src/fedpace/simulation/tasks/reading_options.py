@@ -21,6 +21,9 @@ class ReadingsOptions(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     cumulative: bool | None = None
     # Whether to "drop" or "keep" a day on which a register falls or jumps. Empty: it is refused.
     register_faults: Literal["", "drop", "keep"] = ""
+    # Whether to "drop" or "keep" a day with a value of 100 times all of its meter's others, such as
+    # an error code. Empty: it is refused.
+    outlier_days: Literal["", "drop", "keep"] = ""
     # Whether values grow with their interval, as kWh do. Unset: a change of interval is refused.
     is_energy: bool | None = None
     # Only rows with one of these values in each of these columns are read.
