@@ -8,11 +8,13 @@ import pytest
 from fedpace.errors import FedpaceError, UnavailableError
 from fedpace.extents.archive import Archive
 from fedpace.ledger import records
-from fedpace.ledger.settings import RetentionSettings
+from fedpace.ledger.settings import EvaluationSettings, RetentionSettings
 from fedpace.maintenance import garbage, overdue_files, references
 from fedpace.maintenance.erasure import Eraser
-from fedpace.maintenance.erasure_delay import read_last_upload_time
+from fedpace.maintenance.erasure_delay import is_expired_by_wall_time, read_last_upload_time
 from tests.extents.test_erasure import DAY_SECONDS, erase_through, publish_at_age, set_file_age
+from tests.support.core import MemoryCoordinator
+from tests.support.evaluations import build_evaluation
 from tests.support.waiting import wait_until_async
 
 
@@ -275,3 +277,38 @@ async def test_archive_that_refuses_writes_is_still_erased(start_maintained, tmp
     assert await Archive(url).read_extent(model) is not None  # Its object has needed weights.
     await Eraser(cluster.stores["node1"], cluster.get_replica()).erase_archives()
     assert await Archive(url).read_extent(model) is None
+
+
+async def test_hook_keeps_only_the_expired_model_that_it_accepted(start_maintained, tmp_path):
+    (directory := tmp_path / "archive").mkdir()
+    cluster, url = await start_maintained(1), str(directory)
+    await cluster.change_settings(evaluation=EvaluationSettings(hook="module:function"))
+    withheld, accepted = await cluster.publish_version(), await cluster.publish_version()
+    _, seal = await publish_at_age(cluster, 40)
+    assert await cluster.commit_record(build_evaluation(cluster.metadata, accepted))
+    await cluster.wait_for_archive((await publish_at_age(cluster, 1))[1], url)
+    await erase_through(cluster, seal, 30, url)
+    assert await Archive(url).read_extent(withheld.inference.extent) is None
+    assert await Archive(url).read_extent(accepted.inference.extent) is not None
+
+
+def test_object_from_within_a_confirmed_downtime_expires_by_its_own_age():
+    metadata = MemoryCoordinator().state.metadata
+    retention = RetentionSettings(erase_after_days=30)
+    metadata.settings = msgspec.structs.replace(metadata.settings, retention=retention)
+    for time_days, wall_days, boot_id in [
+        (100, 100, "old"),
+        (100.001, 125, "new"),
+        (110.001, 135, "new"),
+    ]:
+        times = time_days * DAY_SECONDS, wall_days * DAY_SECONDS
+        reading = records.ClockRecord(*times, boot_id, 0.0, follows_downtime=wall_days == 125)
+        metadata.clock.add_reading(reading, reading.time_seconds, is_cluster=False)
+
+    def list_expired_days():
+        days = 99, 101, 104, 106, 124, 126
+        return [day for day in days if is_expired_by_wall_time(metadata, day * DAY_SECONDS)]
+
+    assert list_expired_days() == []
+    metadata.clock.confirmed_seconds = 110 * DAY_SECONDS
+    assert list_expired_days() == [99, 101, 104]

@@ -1,5 +1,6 @@
 """Erasure on real nodes."""
 
+from fedpace.deployment.launcher import LocalCluster
 from tests.server.test_wrong_clock import start_with_clock_ahead
 from tests.support.installations import run_fedpace
 from tests.support.raw_device import RawDevice, change_settings, create_payload, get_admin_json
@@ -72,3 +73,17 @@ def test_version_after_an_outage_does_not_delay_the_erasure_of_earlier_ones(
     wait_until(lambda: get_metadata()["version"] == 2)
     change_settings(cluster.connection, "retention.erase_after_days=30")
     wait_until(lambda: get_metadata()["pruned_version"] == 1)
+
+
+def test_recovery_seals_the_exported_versions_apart_from_its_own(start_cluster, tmp_path):
+    cluster = start_cluster(settings=_SETTINGS)
+    RawDevice(cluster.connection).publish_update(create_payload())
+    run_fedpace("export", cluster.directory, tmp_path / "backup")
+    run_fedpace(
+        "import", tmp_path / "backup", tmp_path / "new", "--base-port", 0, "--next-version=9"
+    )
+    with LocalCluster(tmp_path / "new") as restored:
+        seals = call_admin(restored.connection, lambda client: client.open_history()).history.seals
+        assert [seal.version for seal in seals if seal.version != 1][:2] == [0, 9]
+        RawDevice(restored.connection).publish_update(create_payload())
+        assert "versions 0 to 10" in run_fedpace("verify", restored.directory).stdout

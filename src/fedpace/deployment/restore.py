@@ -40,7 +40,7 @@ from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.policy.registry import check_policy_is_allowed
 from fedpace.protocol.tokens import Role, format_readmission_subject, format_subject
 from fedpace.runtime.private_copy import copy_private_tree
-from fedpace.server.bootstrap import open_offline_store, write_bootstrap
+from fedpace.server.bootstrap import open_offline_store, seal_offline, write_bootstrap
 from fedpace.server.links import build_link_record, get_logged_links, list_linked_directories
 from fedpace.server.publication.upgrader import build_upgrade_record
 from fedpace.server.replica.clock import LedgerClock
@@ -123,15 +123,12 @@ def import_installation(
 
     if state.format_version < FORMAT_VERSION:
         append_record(build_upgrade_record(state.metadata))
-    (clock := LedgerClock()).resume_from(state.metadata, time.time())
-    append_record(reading := clock.create_reading(time.time(), follows_downtime=True))
     retention = state.settings.retention
     if (urls := state.metadata.list_known_archive_urls()) and not (
         keep_archive and retention.archive_url
     ):
         notices.append(f"The new installation erases nothing from {', '.join(urls)}.")
     if retention.archive_url and not keep_archive:
-        append_record(_build_archive_removal(state.metadata))
         notices.append(
             "The new installation has no archive, and does not prune by version. The old one had "
             f"retention.archive_url={retention.archive_url} and "
@@ -151,6 +148,21 @@ def import_installation(
         layout=layout,
         credentials_from=credentials_from,
     ) as created:
+        first_directory = created.seed_directories[0]
+        copy_private_tree(export_directory / FILES_DIRECTORY_NAME, first_directory.files_directory)
+
+        async def seal_exported_records() -> None:
+            async with open_offline_store(first_directory, created.members[0]) as store:
+                await seal_offline(store, state, records)
+
+        # A seal expires with its last version, which would be the import's.
+        if next_version is not None and records and retention.erase_after_days:
+            asyncio.run(seal_exported_records())
+            records = []
+        (clock := LedgerClock()).resume_from(state.metadata, time.time())
+        append_record(reading := clock.create_reading(time.time(), follows_downtime=True))
+        if retention.archive_url and not keep_archive:
+            append_record(_build_archive_removal(state.metadata))
         issuer, import_time = created.connection.issuer, reading.time_seconds
         if credentials_from is None:
             issuer.save_replacement_time(reading.wall_seconds)
@@ -203,8 +215,6 @@ def import_installation(
             )
         )
         raise_highest_version(created.connection.admin_directory, state.version)
-        first_directory = created.seed_directories[0]
-        copy_private_tree(export_directory / FILES_DIRECTORY_NAME, first_directory.files_directory)
 
         async def write_state() -> None:
             async with open_offline_store(first_directory, created.members[0]) as store:

@@ -56,8 +56,6 @@ class LocalFiles:
         self._durable_names: set[str] = set()
         # By file name, the start and end of intact extents whose zeros are holes.
         self._sparse_ranges: dict[str, list[tuple[int, int]]] = {}
-        # By file name, the start and end of the ranges that `clear_other_ranges` last cleared.
-        self._cleared_ranges: dict[str, list[tuple[int, int]]] = {}
 
     def read_extent(self, extent: Extent) -> memoryview | None:
         """Return the verified bytes, or None if they are missing, unreadable or corrupt."""
@@ -216,7 +214,6 @@ class LocalFiles:
         """Return the number of bytes freed."""
         path = self.directory / file_name
         self._sparse_ranges.pop(file_name, None)
-        self._cleared_ranges.pop(file_name, None)
         try:
             freed_bytes = path.stat().st_blocks * 512
             path.unlink()
@@ -243,17 +240,9 @@ class LocalFiles:
                 start = max(start, extent.offset + extent.length)
             if clears_end:
                 ranges.append((start, status.st_size))
-            self._cleared_ranges[file_name] = [(start, end) for start, end in ranges if start < end]
             for start, end in ranges:
                 self._clear_range(file_name, start, end)
             os.utime(self.directory / file_name, ns=(status.st_atime_ns, status.st_mtime_ns))
-
-    def is_cleared(self, extent: Extent) -> bool:
-        """Return whether this process has cleared the whole extent, or is clearing it."""
-        return any(
-            start <= extent.offset and extent.offset + extent.length <= end
-            for start, end in self._cleared_ranges.get(extent.file_name, ())
-        )
 
     def _clear_range(self, file_name: str, start: int, end: int) -> None:
         for offset in range(start, end, MAX_CHECK_BYTES):

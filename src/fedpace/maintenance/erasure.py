@@ -13,7 +13,7 @@ an object of this installation that no retained seal names, once it was modified
 import math
 import time
 from collections import defaultdict
-from collections.abc import AsyncIterator, Iterable
+from collections.abc import AsyncIterator, Iterable, Mapping
 from contextlib import suppress
 from functools import partial
 from pathlib import Path
@@ -41,6 +41,7 @@ from fedpace.ledger.state import Metadata
 from fedpace.maintenance.archive_owners import find_owners
 from fedpace.maintenance.erasure_delay import (
     describe_delay,
+    is_expired_by_wall_time,
     read_first_write_time,
     read_last_upload_time,
 )
@@ -225,9 +226,7 @@ class Eraser:
         start_time, ranges = time.monotonic(), list[ByteRange]()
         self._deferral_causes.pop(archive.url, None)
         metadata = self._ledger.state.metadata
-        files = await archive.list_files(
-            lambda seconds: is_expired(metadata, metadata.clock.convert_to_ledger_time(seconds))
-        )
+        files = await archive.list_files(partial(is_expired_by_wall_time, metadata))
         # The archive has its own clock, so only a current state tells which objects are retained.
         await self._ledger.run_read_barrier()
         owners, sealed_lengths = list_marked_owners(files), dict[str, int]()
@@ -288,7 +287,7 @@ class Eraser:
                 if item.file_name in erased_ranges
             ]
         )
-        needed_extents = await self._list_needed_extents()
+        needed_extents = await self._list_needed_extents(retained_ranges)
         needed_ranges = _group_by_file(needed_extents)
         separate_objects = {
             (extent.file_name, extent.offset, extent.offset + extent.length)
@@ -351,18 +350,22 @@ class Eraser:
             for item in await read_prunable_ranges(self._store.read, seal):
                 yield item
 
-    async def _list_needed_extents(self) -> list[Extent]:
+    async def _list_needed_extents(
+        self, retained_ranges: Mapping[str, list[ByteRange]]
+    ) -> list[Extent]:
         """Return what replay needs from before its first seal. Only an archive may have it."""
         seal = await capture_history(self._ledger.state, []).find_start_seal(self._store.read)
         metadata = decode_snapshot_metadata(await self._store.read(seal.snapshot_metadata))
         ranges = [*seal.get_extents(), *list_live_extents(metadata)]
-        if metadata.settings.evaluation.hook:  # A later record may accept any of these.
-            versions = metadata.versions.values()
-            ranges += [
-                entry.inference.extent
-                for entry in versions
-                if entry.version > metadata.inference_version
-            ]
+        # The hook may have accepted one of these after the seal. No future record can: it needs
+        # `pruned_version` or the hook's candidate, which is live or in a retained record.
+        for entry in metadata.versions.values() if metadata.settings.evaluation.hook else ():
+            extent = entry.inference.extent
+            items = retained_ranges.get(extent.file_name, ())
+            if entry.version > metadata.inference_version and _overlaps_any(
+                items, extent.offset, extent.offset + extent.length
+            ):
+                ranges.append(extent)
         return ranges
 
 

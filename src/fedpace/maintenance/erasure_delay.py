@@ -8,7 +8,8 @@ from collections.abc import Iterable, Iterator
 from fedpace.errors import CorruptionError
 from fedpace.history.reader import EncodedRecords
 from fedpace.history.seal_index import ReadExtentFunction
-from fedpace.ledger.clock import MAX_READING_GAP_SECONDS, get_erasure_interval
+from fedpace.ledger.clock import MAX_READING_GAP_SECONDS, get_erasure_interval, get_reading_interval
+from fedpace.ledger.machine import get_rules, is_expired
 from fedpace.ledger.records import (
     BatchRecord,
     ClockRecord,
@@ -49,6 +50,26 @@ async def read_last_upload_time(read_extent: ReadExtentFunction, seal: Seal) -> 
             case ClockRecord():
                 reading_seconds = record.time_seconds
     return upload_seconds and max(upload_seconds, reading_seconds - MAX_READING_GAP_SECONDS)
+
+
+def is_expired_by_wall_time(metadata: Metadata, write_seconds: float) -> bool:
+    """As `is_expired`, for a modification time.
+
+    What an installation archived after its backup lies in the downtime of the import. Once that is
+    confirmed, the rest of it counts as age.
+    """
+    clock, age_seconds = metadata.clock, metadata.settings.retention.erase_after_seconds
+    time_seconds = clock.convert_to_ledger_time(write_seconds)
+    period = clock.get_period(clock.count_periods(time_seconds))
+    if not (age_seconds and time_seconds == period.start_seconds <= clock.confirmed_seconds):
+        return is_expired(metadata, time_seconds)
+    rest_seconds = min(
+        clock.convert_to_wall_time(time_seconds) - write_seconds, period.downtime_seconds
+    )
+    rest_seconds = max(rest_seconds - get_reading_interval(metadata.settings.retention), 0.0)
+    return get_rules(metadata).has_reached_age(
+        metadata, time_seconds, max(age_seconds - rest_seconds, 0.0)
+    )
 
 
 def describe_delay(metadata: Metadata, record: EraseRecord, oldest_seconds: float) -> str | None:

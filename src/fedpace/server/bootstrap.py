@@ -94,6 +94,15 @@ async def open_offline_store(
         await store.close()
 
 
+async def seal_offline(store: ExtentStore, state: LedgerState, records: EncodedRecords) -> None:
+    """Add a seal of the unsealed `records` to `state`, without a SealRecord."""
+    contents = capture_seal_contents(state, records)
+    # Where an imported policy state is missing, the first publication records a reset.
+    extent = contents.current_entry.policy_state
+    policy_state = None if extent is None else store.read_local(extent)
+    add_seal(state, await write_seal(contents, policy_state, store))
+
+
 async def write_bootstrap(
     directories: Sequence[NodeDirectory],
     store: ExtentStore,
@@ -101,11 +110,7 @@ async def write_bootstrap(
     unsealed_records: EncodedRecords,
 ) -> None:
     """Seal `state` into the first directory's `store`, and copy that store to the others."""
-    contents = capture_seal_contents(state, unsealed_records)
-    # Where an imported policy state is missing, the first publication records a reset.
-    extent = contents.current_entry.policy_state
-    policy_state = None if extent is None else store.read_local(extent)
-    add_seal(state, await write_seal(contents, policy_state, store))
+    await seal_offline(store, state, unsealed_records)
     roster = create_roster(state.members.values())
     for directory in directories:
         if roster.voters and can_change_voters(state.metadata):
