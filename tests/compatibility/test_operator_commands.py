@@ -72,3 +72,11 @@ def test_commands_of_release_0_4_0_change_an_installation_of_this_one(old_releas
         old_release.run_fedpace(*command.replace("DIR", str(cluster.directory)).split())
     actions = [entry["action"] for entry in run_json("audit", cluster.directory)][::-1]
     assert actions[:6] == ["pause", "rollback", "unpin", "labels", "settings", "credentials"]
+
+
+@pytest.mark.parametrize("old_release", [4], indirect=True)
+def test_status_from_a_node_of_an_earlier_release_names_the_pending_upgrade(old_release, tmp_path):
+    with old_release.start_cluster(tmp_path, 1):
+        assert [item["code"] for item in run_json("status", tmp_path)["problems"]] == [
+            "upgrade_pending"
+        ]

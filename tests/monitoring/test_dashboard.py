@@ -158,3 +158,20 @@ def test_revoked_token_is_not_shown_as_a_silent_node(start_cluster):
         page.wait_for_selector("#stale", timeout=60_000)
         assert "node1 refuses this token" in page.inner_text("#stale")
         assert "does not answer" not in page.inner_text("#stale")
+
+
+def test_page_reports_a_fifth_with_ten_times_its_loss_and_a_revoked_device(start_cluster):
+    cluster = start_cluster(settings=FAST_SETTINGS)
+    connection = cluster.connection
+    for loss, group_loss in [(1, 1), *[(0.005, 0.005)] * 2, *[(0.005, 0.05)] * 2]:
+        for index in range(50):
+            training_loss = (1 + index / 100) * (group_loss if index % 5 == 0 else loss)
+            upload_and_resolve(connection, f"meter-{index}", training_loss=training_loss)
+    run_fedpace("revoke", cluster.directory, "meter-0", "--yes")
+    with open_dashboard(connection) as page:
+        assert page.inner_text("#figures b") == "rising"
+        assert "several times higher on 20% of them" in page.inner_text("#problems")
+        page.fill("[name=device]", "meter-0")
+        page.click("button")
+        assert "was revoked" in page.inner_text("#device .bad")
+        assert_fits_window(page, 390)

@@ -4,6 +4,7 @@ import re
 from itertools import groupby
 
 import msgspec
+import numpy as np
 import pytest
 
 from fedpace.ledger import records
@@ -12,7 +13,8 @@ from fedpace.monitoring.chart import build_chart
 from fedpace.serving.census.state import Absence
 from tests.policy.properties.fleets import ControlledFleet
 from tests.policy.properties.quadratic_task import QuadraticTask
-from tests.support.monitoring import TimelineDriver, assess_quality
+from tests.support.monitoring import ReportingFleet, TimelineDriver, assess_quality
+from tests.support.rollout import change_channels, change_settings
 from tests.support.validation import GateDriver, create_validators
 
 
@@ -200,3 +202,52 @@ def test_candidate_that_a_pin_withholds_is_not_shown_as_served():
     losses = [item.validation_loss.mean for item in state.timeline.periods if item.validation_loss]
     quality, problems = assess_quality(state)
     assert (losses, problems) == (pytest.approx([quality.served.loss] * len(losses), rel=0.2), {})
+
+
+def report_after_trials(losses, levels, group_level=None):
+    """Return the trend and the problems after trials with `losses`, and then training losses."""
+    fleet = ReportingFleet(coordinator=run_trials(losses))
+    fleet.now_seconds = fleet.state.time_seconds
+    for level in levels:
+        fleet.report_losses(level)
+    for _ in range(25 if group_level else 0):
+        fleet.report_losses(levels[-1], group_level)
+    quality, problems = assess_quality(fleet.state)
+    return quality.trend, list(problems)
+
+
+@pytest.mark.parametrize("ratio", [3.5, 10])
+@pytest.mark.parametrize("last_loss", [0.25, 5.0])  # The last trial is accepted, or `worse`.
+def test_fifth_with_several_times_its_loss_is_a_problem_after_any_trial(last_loss, ratio):
+    levels = [*np.geomspace(1.0, 0.005, 30), *[0.005] * 30]
+    result = report_after_trials([1.0, 0.5, last_loss], levels, 0.005 * ratio)
+    assert result == ("rising", ["training_stalled"])
+
+
+@pytest.mark.parametrize("last_loss", [0.25, 5.0])
+@pytest.mark.parametrize(("ratio", "expected_trend"), [(1.25, "improving"), (1.8, "rising")])
+def test_trend_of_a_small_rise_does_not_depend_on_the_last_trial(last_loss, ratio, expected_trend):
+    levels = [*np.geomspace(1.0, 0.01, 30), *[0.01] * 30, *[0.01 * ratio] * 30]
+    assert report_after_trials([1.0, 0.5, last_loss], levels) == (expected_trend, [])
+
+
+def test_tenfold_loss_of_a_converged_fleet_is_a_problem():
+    levels = [*np.geomspace(1.0, 0.002, 30), *[0.002] * 30, *[0.02] * 30]
+    assert report_after_trials([1.0, 0.5, 5.0], levels) == ("rising", ["training_stalled"])
+
+
+def test_version_that_never_became_stable_is_no_gain_of_the_served_model():
+    driver = GateDriver(
+        create_validators(200), lambda _, version: 0.5**version, maximum_interval_seconds=600
+    )
+    change_settings(driver.coordinator, "rollout.stages=['10%']", "rollout.promotion=manual")
+    driver.run_trial(900)
+    for action in (None, "promote", "abort"):
+        if action:
+            change_channels(driver.coordinator, action)
+        quality, _ = assess_quality(driver.coordinator.state)
+        assert (quality.trend, "version 1 has not replaced" in quality.explanation) == (
+            "unknown",
+            True,
+        )
+        assert {item.version for item in quality.groups.values()} == {0}

@@ -8,6 +8,7 @@ import pytest
 
 from fedpace.errors import UnavailableError
 from fedpace.ledger.records import ClaimRecord, ClockRecord, Member
+from fedpace.monitoring.wall_times import compute_version_age
 from fedpace.server.replica import clock, wall_clocks
 from fedpace.server.replica.clock_monitor import ClockMeasurement, ClockMonitor
 from tests.ledger.test_clock import DAY_SECONDS, Ledger
@@ -105,3 +106,25 @@ async def test_voter_that_was_paused_logs_its_lag_in_format_3():
     replica.peer_days = 10
     await monitor.check_clocks()
     assert [round(lag.lag_seconds / DAY_SECONDS) for lag in ledger.metadata.clock_lags] == [9]
+
+
+async def test_start_event_and_version_age_include_the_downtime():
+    now = (ledger := Ledger()).now_seconds
+    assert ledger.apply_record(ClockRecord(now, now, "earlier boot", 50.0))
+    version_seconds = ledger.state.get_current_entry().time_seconds
+
+    async def commit_record(record):
+        return ledger.apply_record(record)
+
+    async def measure_clocks():
+        return ClockMeasurement(now + DAY_SECONDS)
+
+    replica = SimpleNamespace(node_name="first", state=ledger.state, clock=clock.LedgerClock())
+    replica.commit_record = commit_record
+    await (monitor := ClockMonitor(replica, measure_clocks)).start_clock()
+    start_seconds = replica.clock.get_time()  # The node logs its StartRecord here.
+    await monitor.log_start()
+    wall_seconds = ledger.metadata.clock.convert_to_wall_time(start_seconds)
+    assert wall_seconds == pytest.approx(now + DAY_SECONDS, abs=600)
+    age_seconds = compute_version_age(ledger.state, replica.clock.get_time())
+    assert age_seconds == pytest.approx(now - version_seconds + DAY_SECONDS, abs=600)

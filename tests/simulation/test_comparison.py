@@ -192,6 +192,7 @@ def test_headline_names_every_baseline_that_a_ratio_was_measured_against() -> No
     ranking = rank_entries(entries, HORIZON)
     text = describe_result(Comparison(load_scenario("demo"), [1, 2], [ranking]))
     assert "1.00 times as fast as the best published baseline (fedbuff_adam or fedasync" in text
+    assert f"Its speed-up is {format_row(ranking.scores[0])[4]}, from each seed's own" in text
 
 
 @pytest.mark.parametrize(

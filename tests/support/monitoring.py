@@ -93,8 +93,8 @@ class TimelineDriver:
 class ReportingFleet(TimelineDriver):
     """Random devices report. Their usual losses differ by `spread`, and each report by `noise`."""
 
-    def __init__(self, device_count=150, *, spread=0.3, noise=0.1, seed=0):
-        super().__init__()
+    def __init__(self, device_count=150, *, spread=0.3, noise=0.1, seed=0, coordinator=None):
+        super().__init__(coordinator)
         self._generator, self._noise = np.random.default_rng(seed), noise
         self._scales = self._generator.lognormal(-(spread**2) / 2, spread, device_count)
 

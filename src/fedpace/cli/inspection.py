@@ -34,8 +34,15 @@ def register_commands(app: typer.Typer) -> None:
 def show_status(directory: InstallationArgument, as_json: JsonOption = False) -> None:
     """Show the model's quality, publication, refusals, every node, and any problem."""
     from fedpace.deployment.sources import call_admin_api
+    from fedpace.protocol.admin_messages import Problem
 
     status = call_admin_api(directory, lambda client: client.get_status(), read_only=True)
+    # A node of an earlier release does not know that a later format exists.
+    if status.format_version is None and all(
+        problem.code != "upgrade_pending" for problem in status.problems
+    ):
+        message = f"{status.node} runs an earlier release than this command"
+        status.problems.append(Problem("upgrade_pending", message))
     if as_json:
         print_json(status)
     else:
@@ -95,6 +102,8 @@ def show_receipts(
     if as_json:
         print_json(report)
         return
+    if warning := tables.describe_device_problem(report):
+        typer.secho(warning, fg="red")
     if report.labels or report.channel != "stable":
         excluded = "; excluded from training" if report.is_excluded else ""
         labels = ", ".join(report.labels) or "none"
@@ -112,6 +121,7 @@ def show_receipts(
     print_table(map(tables.build_refusal_row, report.refusals))
     if report.has_more_refusals:
         typer.echo(f"Showing the latest {len(report.refusals):,} refusals; use --count for more.")
+    typer.echo(tables.describe_refusal_coverage(report))
 
 
 def show_lineage(

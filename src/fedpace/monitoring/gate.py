@@ -1,7 +1,7 @@
 """Describes the gate's trials, and finds the results that need an operator."""
 
 import statistics
-from collections.abc import Iterator, Sequence
+from collections.abc import Callable, Iterator, Sequence
 
 from fedpace.ledger.machine import get_rules
 from fedpace.ledger.records import DecisionReason
@@ -9,7 +9,8 @@ from fedpace.ledger.state import LedgerState
 from fedpace.ledger.timeline.machine import HARMFUL_REASONS
 from fedpace.protocol.admin_messages import Problem
 from fedpace.protocol.quality_status import DecisionReport
-from fedpace.serving.history import REASONS_WITHOUT_RESULT
+from fedpace.rollout.channels import is_staged
+from fedpace.serving.history import REASONS_WITHOUT_RESULT, list_trial_summaries
 from fedpace.serving.state import Estimate, TrialSummary
 
 _GAIN_SCORE = 2.0  # In standard errors.
@@ -78,19 +79,47 @@ def sum_certain_gains(trials: Sequence[TrialSummary]) -> float:
     return sum(map(_compute_certain_gain, filter(has_shown_gain, trials)))
 
 
-def describe_levels(trials: Sequence[TrialSummary]) -> str:
-    """Return a clause with the served model's loss in the first and the last trial, or "".
+def build_served_test(state: LedgerState) -> Callable[[TrialSummary], bool]:
+    """Return a test of whether a trial's candidate became the stable version.
+
+    An accepted one can be pinned out, wait for its release, or be aborted.
+    """
+    abort = state.metadata.channels.last_abort
+    is_immediate = abort is None and not is_staged(state.metadata)
+    versions = {item.decision.served_version for item in list_trial_summaries(state.gate)}
+    versions |= {state.inference_version, abort.source_version if abort else -1}
+
+    def is_served(summary: TrialSummary) -> bool:
+        version = summary.decision.candidate_version
+        return summary.decision.reason == DecisionReason.ACCEPTED and (
+            version in versions or (is_immediate and version <= state.inference_version)
+        )
+
+    return is_served
+
+
+def describe_levels(
+    trials: Sequence[TrialSummary], is_served: Callable[[TrialSummary], bool]
+) -> str:
+    """Return a clause with the served loss before the first trial and after the last, or "".
 
     It gives no percentage. Each trial asks other devices, and a product of the accepted gains
     overstates the total, because a candidate is more often accepted on a lucky sample.
     """
-    levels = [
-        f"{item.overall.served_loss:.3g} on version {item.decision.served_version} "
-        f"(n={item.overall.report_count:,})"
-        for item in trials
-        if item.overall
-    ]
-    return f"; the served loss was {levels[0]} and {levels[-1]}" if len(levels) > 1 else ""
+    levels = []
+    for item in trials:
+        if (overall := item.overall) is not None:
+            levels.append((overall.served_loss, item.decision.served_version, overall.report_count))
+            if is_served(item):
+                version = item.decision.candidate_version
+                levels.append((overall.candidate_loss, version, overall.report_count))
+    if not levels or levels[0][1] == levels[-1][1]:
+        return ""
+    first, last = (
+        f"{loss:.3g} on version {version} (n={count:,})"
+        for loss, version, count in (levels[0], levels[-1])
+    )
+    return f"; the served loss was {first} and {last}"
 
 
 def explain_harm(trials: Sequence[TrialSummary]) -> str | None:

@@ -22,6 +22,7 @@ _MIN_PAIR_COUNT = 8
 # plausible and double the mean.
 _DEFECT_COUNT, _DEFECT_SHARE = 2, 0.01
 _MAJORITY_SHARE = 0.75
+_GROUP_RISE_FACTOR, _GROUP_NORMAL_VALUE = 2.5, 2.0
 _DAY_SECONDS, _SAME_HOUR_SECONDS = 86400.0, 7200.0
 _WINDOW_COUNT, _MAX_WINDOW_RATIO = 8, 16
 
@@ -32,6 +33,8 @@ class LossChange(NamedTuple):
     standard_error: float  # Of their difference.
     sample_count: int
     is_confirmed: bool = False  # Other evidence shows that it is no chance.
+    # The share of the devices whose loss is several times higher, beyond chance and the others.
+    risen_share: float = 0.0
 
     @property
     def ratio(self) -> float:
@@ -65,6 +68,7 @@ class LossChanges(NamedTuple):
     others: list[LossChange]  # From further earlier times.
     daily: LossChange | None = None  # From the same hour of the previous day.
     majority: LossChange | None = None  # As `total`, without the devices with the highest losses.
+    is_served: bool = False  # The losses are those of the served weights.
 
     def describe(self, change: LossChange, verb: str) -> str:
         return f"{self.subject} {verb} from {change.before:.3g} to {change.after:.3g}"
@@ -141,7 +145,23 @@ def _compare_pairs(before: _Losses, after: _Losses, *, is_robust: bool = True) -
         limit = magnitudes[is_plausible].max(initial=limit)
     pairs = pairs.clip(-limit, limit)
     error = float(np.std(pairs[1] - pairs[0], ddof=1)) / math.sqrt(count)
-    return LossChange(float(pairs[0].mean()), float(pairs[1].mean()), error, count)
+    before_mean, after_mean = pairs.mean(axis=1).tolist()
+    return LossChange(
+        before_mean, after_mean, error, count, risen_share=_compute_risen_share(*pairs)
+    )
+
+
+def _compute_risen_share(before: NDArray[np.float64], after: NDArray[np.float64]) -> float:
+    """A sign test: noise puts as many ratios far below the median ratio as far above it."""
+    if np.count_nonzero(is_positive := (before > 0) & (after > 0)) < _MIN_PAIR_COUNT:
+        return 0.0
+    changes = np.log(after[is_positive] / before[is_positive])
+    median, bound = float(np.median(changes)), math.log(_GROUP_RISE_FACTOR)
+    risen_count = int(np.count_nonzero(changes >= bound))
+    fallen_count = np.count_nonzero(changes <= 2 * median - bound)
+    excess_count = risen_count - int(fallen_count)
+    is_significant = excess_count >= _GROUP_NORMAL_VALUE * math.sqrt(risen_count + fallen_count)
+    return excess_count / len(before) if is_significant else 0.0
 
 
 def compare_series(

@@ -1,11 +1,11 @@
 """Descriptive figures: means of reported losses, with their counts. They decide nothing."""
 
-from collections.abc import Sequence
+from collections.abc import Callable, Sequence
 
 import msgspec
 import numpy as np
 
-from fedpace.ledger.records import LOSS_NAME, DecisionReason, Evidence
+from fedpace.ledger.records import LOSS_NAME, Evidence
 from fedpace.ledger.state import LedgerState
 from fedpace.ledger.timeline.loss_panel import get_rows
 from fedpace.ledger.timeline.outliers import get_lower_median
@@ -30,13 +30,14 @@ _RECENT_SNAPSHOT_COUNT = (
 
 
 def estimate_version_loss(
-    state: LedgerState, summaries: Sequence[TrialSummary], version: int
+    state: LedgerState, summaries: Sequence[TrialSummary], *versions: int
 ) -> LossEstimate | None:
-    return (
-        estimate_trial_loss(summaries, version)
-        or find_hook_loss(state, version)
-        or estimate_past_training_loss(get_timeline(state), find_weights_version(state, version))
-    )
+    """`versions` have the same inference weights. Devices have trained only the last one."""
+    for version in versions:
+        if estimate := estimate_trial_loss(summaries, version) or find_hook_loss(state, version):
+            return estimate
+    trained_version = find_weights_version(state, versions[-1])
+    return estimate_past_training_loss(get_timeline(state), trained_version)
 
 
 def compute_smoothing_count(periods: Sequence[Period]) -> int:
@@ -120,17 +121,13 @@ def estimate_trial_loss(summaries: Sequence[TrialSummary], version: int) -> Loss
 
 
 def estimate_trial_groups(
-    summaries: Sequence[TrialSummary], served_version: int
+    summaries: Sequence[TrialSummary], is_served: Callable[[TrialSummary], bool]
 ) -> dict[str, LossEstimate]:
     """A group with few reports on its latest served version also gets those on earlier ones."""
     groups: dict[str, list[LossEstimate]] = {}
     for summary in reversed(summaries[-_GROUP_TRIAL_COUNT:]):
         decision = summary.decision
-        # Under a pin, an accepted candidate is not served.
-        is_served = decision.reason == DecisionReason.ACCEPTED and (
-            decision.candidate_version <= served_version
-        )
-        version = decision.candidate_version if is_served else decision.served_version
+        version = decision.candidate_version if is_served(summary) else decision.served_version
         for name, estimate in summary.groups.items():
             groups.setdefault(name, []).append(_build_estimate(estimate, version, summary))
     names = sorted(groups, key=lambda name: (not name.startswith("speed:"), name))

@@ -82,8 +82,11 @@ class QualityAssessment:
         """After a rollback, and until new reports arrive, it is that of the restored version."""
         state, summaries, estimate = self._state, self._summaries, None
         versions = [state.inference_version]
+        weights_version = self._weights_version
         if (abort := state.metadata.channels.last_abort) and abort.version == versions[0]:
             versions.append(abort.source_version)
+            # No device trains an abort's version.
+            weights_version = find_weights_version(state, abort.source_version)
         for event in reversed(self._timeline.events):
             if event.version == versions[-1] and event.restored_version is not None:
                 versions.append(event.restored_version)
@@ -91,14 +94,14 @@ class QualityAssessment:
             estimate = estimate or loss_estimates.estimate_trial_loss(summaries, version)
         for version in versions if state.settings.evaluation.hook else []:
             estimate = estimate or loss_estimates.find_hook_loss(state, version)
-        timeline, weights_version = self._timeline, self._weights_version
+        timeline = self._timeline
         estimate = estimate or loss_estimates.estimate_past_training_loss(timeline, weights_version)
         for version in versions[1:]:
             estimate = estimate or loss_estimates.estimate_version_loss(state, summaries, version)
         return estimate
 
     def _estimate_groups(self) -> dict[str, LossEstimate]:
-        panel, served_version = self._timeline.loss_panel, self._state.inference_version
-        groups = loss_estimates.estimate_trial_groups(self._trials, served_version)
+        panel, is_served = self._timeline.loss_panel, gate.build_served_test(self._state)
+        groups = loss_estimates.estimate_trial_groups(self._trials, is_served)
         groups = groups if gate.is_gating(self._state) else {}
         return groups | (loss_estimates.estimate_training_groups(panel) if panel else {})

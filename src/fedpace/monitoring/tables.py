@@ -8,6 +8,7 @@ if TYPE_CHECKING:
     from fedpace.ledger.timeline.state import Event
     from fedpace.protocol.admin_messages import (
         ClusterStatus,
+        DeviceReport,
         NodeStatus,
         PinStatus,
         ReceiptReport,
@@ -82,6 +83,22 @@ def describe_pin(version: int, pin: "PinStatus") -> str:
     )
 
 
+def describe_device_problem(report: "DeviceReport") -> str:
+    """Return "" for a device that is known and not revoked."""
+    if report.is_revoked:
+        return "This device was revoked. Only a token that was issued for it since then is valid."
+    if report.last_upload_seconds is None and not (report.labels or report.refusals):
+        return "Nothing is known about this device; check the spelling and the letter case."
+    return ""
+
+
+def describe_refusal_coverage(report: "DeviceReport") -> str:
+    text = "Each running node has only its latest refusals since its start"
+    if report.refusal_start_seconds is None:
+        return f"{text}."
+    return f"{text}; the last start was at {format_time(report.refusal_start_seconds)} UTC."
+
+
 def build_group_row(name: str, estimate: "LossEstimate") -> Row:
     return {
         "group": name,
@@ -136,7 +153,7 @@ def build_version_row(version: "VersionReport") -> Row:
         "source": version.loss.source if version.loss else None,
         "passed hook": version.is_accepted,
         "gate": _describe_decision(version.decision) if version.decision else None,
-        "served": version.is_served or None,
+        "served": version.channel or version.is_served or None,
         "restores": version.restored_version,
         "rolled back by": version.rolled_back_by,
     }

@@ -8,7 +8,6 @@ from collections.abc import Sequence
 from operator import attrgetter
 from typing import NamedTuple
 
-from fedpace.ledger.records import DecisionReason
 from fedpace.ledger.state import LedgerState
 from fedpace.ledger.timeline.state import LossSum, Period
 from fedpace.monitoring import gate, history
@@ -28,8 +27,11 @@ _WINDOW_COUNT = 16
 _LEARNED_GAIN, _RECENT_GAIN, _HIDDEN_GAIN = 0.02, 0.01, 0.1
 # Relative rises: the least that is reported, and a problem above the start or any earlier level.
 _REPORTED_RISE, _RISE_ABOVE_START, _LARGE_RISE = 0.15, 0.25, 1.0
+_GATED_RISE = 0.5
+_RISEN_SHARE = 0.1  # Of the devices. A group of this size with far higher losses is a problem.
 _COVERED_SHARE = 0.9
-_CONVERGED_SHARE = 0.05  # Of the first loss. Below it, no fluctuation is a problem.
+# Below this share of its first value, the whole fleet's loss fluctuates by less than such a rise.
+_CONVERGED_SHARE, _SEVERE_RISE = 0.05, 4.0
 
 
 class Progress(NamedTuple):
@@ -59,13 +61,13 @@ def assess_progress(state: LedgerState, trials: Sequence[TrialSummary]) -> Progr
     sources = _list_loss_changes(state, periods, pooled)
     # Noisy training leaves an optimum, which is no fault while a gate keeps serving it.
     is_gated = gate.is_gating(state)
-    is_explained = any(item.decision.reason == DecisionReason.WORSE for item in trials[-1:])
     for source in sources:
-        rise = _find_rise(source, is_gated=is_gated)
-        if rise and (rise.problem_code or not is_explained):
+        # Trials measure the served model, around which the training weights' loss fluctuates.
+        min_rise = _GATED_RISE if trials and not source.is_served else _REPORTED_RISE
+        if rise := _find_rise(source, min_rise, is_gated=is_gated):
             return rise
     changes = sources[0] if sources else None
-    progress = _assess_trials(trials) or _assess_losses(changes, extent, is_mature=is_mature)
+    progress = _assess_trials(state, trials) or _assess_losses(changes, extent, is_mature=is_mature)
     has_learned = gate.sum_certain_gains(trials) >= _LEARNED_GAIN or bool(
         changes and changes.total.has_fallen(_LEARNED_GAIN)
     )
@@ -140,10 +142,11 @@ def _compare_trial_losses(periods: Sequence[Period]) -> LossChanges | None:
         for period in periods
         if (loss := period.validation_loss)
     ]
-    return compare_series("the served model's loss in trials", series, 1)
+    changes = compare_series("the served model's loss in trials", series, 1)
+    return changes and changes._replace(is_served=True)
 
 
-def _find_rise(changes: LossChanges, *, is_gated: bool) -> Progress | None:
+def _find_rise(changes: LossChanges, min_rise: float, *, is_gated: bool) -> Progress | None:
     total, recent, daily, majority = changes.total, changes.recent, changes.daily, changes.majority
     if daily is not None and not (
         daily.has_risen(_RISE_ABOVE_START) or daily.has_fallen(_RISE_ABOVE_START)
@@ -162,8 +165,13 @@ def _find_rise(changes: LossChanges, *, is_gated: bool) -> Progress | None:
         is_problem = (not is_gated and total.has_risen(_RISE_ABOVE_START)) or (
             is_large and abs(total.after) > _CONVERGED_SHARE * first_loss
         )
-        code = "training_stalled" if is_problem else None
-        return Progress("rising", changes.describe(rise, "rose"), code)
+        is_problem |= any(item.has_risen(_SEVERE_RISE) for item in rises)
+        explanation = changes.describe(rise, "rose")
+        if not is_problem and (share := max(item.risen_share for item in rises)) >= _RISEN_SHARE:
+            explanation += f", and is several times higher on {share:.0%} of them"
+            is_problem = True
+        if is_problem or any(item.has_risen(min_rise) for item in rises):
+            return Progress("rising", explanation, "training_stalled" if is_problem else None)
     if majority is not None and majority.has_risen(_RISE_ABOVE_START) and total.ratio < 0:
         explanation = (
             f"{changes.describe(total, 'went')}, but without the devices with the highest losses "
@@ -175,7 +183,7 @@ def _find_rise(changes: LossChanges, *, is_gated: bool) -> Progress | None:
     return None
 
 
-def _assess_trials(trials: Sequence[TrialSummary]) -> Progress | None:
+def _assess_trials(state: LedgerState, trials: Sequence[TrialSummary]) -> Progress | None:
     """Return None before the first gain, unless enough trials have shown none."""
     gain_indexes = [index for index, item in enumerate(trials) if gate.has_shown_gain(item)]
     if harm := gate.explain_harm(trials):
@@ -184,10 +192,17 @@ def _assess_trials(trials: Sequence[TrialSummary]) -> Progress | None:
         explanation = f"none of the last {len(trials)} trials has confirmed a gain"
         return Progress("flat", explanation) if len(trials) >= _RECENT_TRIAL_COUNT else None
     explanation = f"{len(gain_indexes)} of the last {len(trials)} trials confirmed a gain"
+    is_served = gate.build_served_test(state)
+    if not is_served(trials[gain_indexes[-1]]):
+        version = trials[gain_indexes[-1]].decision.candidate_version
+        cause = (
+            f"version {version} has not replaced version {state.inference_version} on all devices"
+        )
+        return Progress("unknown", f"{explanation}, but {cause}")
+    levels = gate.describe_levels(trials, is_served)
     if (later_count := len(trials) - 1 - gain_indexes[-1]) < _RECENT_TRIAL_COUNT:
-        return Progress("improving", explanation + gate.describe_levels(trials))
-    explanation += f", but none of the last {later_count}"
-    return Progress("converged", explanation + gate.describe_levels(trials))
+        return Progress("improving", explanation + levels)
+    return Progress("converged", f"{explanation}, but none of the last {later_count}{levels}")
 
 
 def _assess_losses(changes: LossChanges | None, extent: str, *, is_mature: bool) -> Progress:

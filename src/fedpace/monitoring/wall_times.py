@@ -5,6 +5,7 @@ from typing import Any, TypeVar, cast
 import msgspec
 
 from fedpace.ledger.clock import ClockHistory
+from fedpace.ledger.state import LedgerState
 
 _Report = TypeVar("_Report")
 
@@ -26,3 +27,15 @@ def convert_to_wall_times(clock: ClockHistory, report: _Report) -> _Report:
         return value
 
     return cast(_Report, convert_value("", report)) if clock.periods else report
+
+
+def compute_version_age(state: LedgerState, now_seconds: float) -> float:
+    """Return the current version's age in seconds, with the downtime that ledger time omits."""
+    convert_time, version_seconds = (
+        state.metadata.clock.convert_to_wall_time,
+        state.get_current_entry().time_seconds,
+    )
+    # A wall clock that was set back must not make the version younger.
+    return max(
+        convert_time(now_seconds) - convert_time(version_seconds), now_seconds - version_seconds
+    )

@@ -100,6 +100,7 @@ class ClusterStatus(msgspec.Struct, kw_only=True):
     rollout: RolloutStatus | None = None  # None: the node runs a release before 0.4.0.
     detection: DetectionStatus | None = None  # None: not in use.
     redundancy: RedundancyStatus | None = None  # None: the node runs a release before 0.4.0.
+    format_version: int | None = None  # None: the node runs a release before 0.5.0.
 
 
 class RecentRefusal(msgspec.Struct, frozen=True, gc=False):
@@ -130,6 +131,9 @@ class DeviceReport(msgspec.Struct, frozen=True):
     labels: tuple[str, ...] = ()
     channel: Literal["stable", "canary"] = "stable"
     is_excluded: bool = False
+    is_revoked: bool = False  # And not readmitted. A token that was issued since is valid.
+    # The latest start of a node, whose earlier refusals are lost.
+    refusal_start_seconds: float | None = None
 
 
 class VersionReport(msgspec.Struct, frozen=True):
@@ -145,6 +149,7 @@ class VersionReport(msgspec.Struct, frozen=True):
     loss: LossEstimate | None = None
     decision: DecisionReport | None = None  # None: it had no trial, or too long ago.
     is_served: bool = False
+    channel: Literal["stable", "canary"] | None = None  # Of a served version, during a release.
     rolled_back_by: int | None = None  # The rollback after which the model no longer includes it.
 
 

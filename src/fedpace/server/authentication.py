@@ -82,7 +82,7 @@ class Authenticator:
                 )
         elif claims.role is Role.MONITOR:
             raise RefusedError(Reason.FORBIDDEN, "a monitor token cannot use the device API")
-        elif device_id is not None and not read_only and _is_device_revoked(metadata, device_id):
+        elif device_id is not None and not read_only and is_device_revoked(metadata, device_id):
             raise DeviceRevokedError(
                 Reason.FORBIDDEN,
                 f"device_id={device_id!r} is revoked; only its own new token can act for it, "
@@ -141,7 +141,7 @@ def _check_not_basic(header: str | None) -> None:
         )
 
 
-def _is_device_revoked(metadata: Revocations, device_id: str) -> bool:
+def is_device_revoked(metadata: Revocations, device_id: str) -> bool:
     generations = metadata.minimum_generations
     generation = generations.get(format_subject(Role.DEVICE, device_id), 0)
     return generation > generations.get(format_readmission_subject(device_id), 0)

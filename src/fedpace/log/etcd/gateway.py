@@ -157,7 +157,7 @@ class Gateway:
             if response.status == 200:
                 return data
         except (aiohttp.ClientError, OSError) as error:
-            cause = str(error) or f"no answer within timeout_seconds={timeout_seconds}"
+            cause = _describe_error(error) or f"no answer within timeout_seconds={timeout_seconds}"
             raise UnavailableError(f"etcd at {url} failed: {cause}") from error
         finally:
             self._pooled_request_counts[url.authority] -= is_pooled
@@ -193,7 +193,7 @@ class Gateway:
             async with self._get_session().get(url, headers=headers, ssl=context) as response:
                 await response.content.readany()
         except (aiohttp.ClientError, OSError) as error:
-            raise UnavailableError(f"etcd at {url} failed: {error}") from error
+            raise UnavailableError(f"etcd at {url} failed: {_describe_error(error)}") from error
 
     async def watch_key(self, voter: Member, key: bytes) -> AsyncGenerator[WatchResponse, None]:
         """Yield the changes of `key` from now on, until the member ends the stream."""
@@ -211,7 +211,9 @@ class Gateway:
                         for line in lines:
                             yield decoder.decode(line).result
         except (aiohttp.ClientError, OSError, msgspec.DecodeError) as error:
-            raise UnavailableError(f"the watch at {url} failed: {error}") from error
+            raise UnavailableError(
+                f"the watch at {url} failed: {_describe_error(error)}"
+            ) from error
 
     async def close(self) -> None:
         if self._session is not None:
@@ -236,3 +238,12 @@ class Gateway:
         if self._session.closed:
             raise UnavailableError("the connection to etcd is closed")
         return self._session
+
+
+def _describe_error(error: Exception) -> str:
+    """The text of aiohttp's connection errors includes the SSLContext object."""
+    if isinstance(error, aiohttp.ClientConnectorCertificateError):
+        return f"cannot connect: {error.certificate_error}"
+    if isinstance(error, aiohttp.ClientConnectorError):
+        return f"cannot connect: {error.os_error}"
+    return str(error)

@@ -57,6 +57,10 @@ class ClockMonitor:
         elif state.metadata.clock.reading is None and not state.updates.next_number:
             clock.advance_to(measurement.wall_seconds)  # No data exists that this could age.
         self._remember_clocks()
+        history, reading = state.metadata.clock, clock.create_reading(measurement.wall_seconds)
+        # The StartRecord's event would otherwise precede the downtime, and show at the shutdown.
+        if self._follows_downtime and history.reading and history.is_offset_changed(reading):
+            await retry_until_available(self.check_clocks, RETRY_SECONDS)
 
     async def log_start(self) -> None:
         if self._follows_downtime:

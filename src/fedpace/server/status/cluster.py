@@ -20,7 +20,7 @@ from fedpace.monitoring.problems import (
     get_pin_status,
 )
 from fedpace.monitoring.rollout import summarize_rollout
-from fedpace.monitoring.wall_times import convert_to_wall_times
+from fedpace.monitoring.wall_times import compute_version_age, convert_to_wall_times
 from fedpace.protocol.admin_messages import ClusterStatus, NodeStatus, Problem, StalenessSummary
 from fedpace.protocol.reasons import Reason
 from fedpace.protocol.storage_status import ScanScope
@@ -173,7 +173,7 @@ class StatusCollector:
                 problems += [
                     Problem(item.code, f"{name}: {item.message}") for item in node.problems
                 ]
-        age_seconds = self._replica.clock.get_time() - state.get_current_entry().time_seconds
+        age_seconds = compute_version_age(state, self._replica.clock.get_time())
         return ClusterStatus(
             node=self._replica.node_name,
             model_name=state.model_name,
@@ -181,6 +181,7 @@ class StatusCollector:
             problems=problems,
             publisher=state.publisher,
             is_paused=state.is_paused,
+            format_version=state.format_version,
             version=state.version,
             version_age_seconds=round(age_seconds, 3),
             inference_version=state.inference_version,

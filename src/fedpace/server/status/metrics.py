@@ -15,6 +15,7 @@ from fedpace.ledger.updates import Outcome
 from fedpace.monitoring.detection import summarize_detection
 from fedpace.monitoring.history import get_timeline
 from fedpace.monitoring.rollout import summarize_rollout
+from fedpace.monitoring.wall_times import compute_version_age
 from fedpace.protocol.admin_messages import NodeStatus, Problem, StalenessSummary
 from fedpace.protocol.quality_status import QualityStatus, Trend
 from fedpace.protocol.reasons import Reason
@@ -75,7 +76,7 @@ def render_metrics(
 
 def _build_gauges(services: Services, node: NodeStatus) -> Iterator[Metric]:
     state, now, storage = services.replica.state, services.replica.clock.get_time(), node.storage
-    age_seconds = now - state.get_current_entry().time_seconds
+    age_seconds = compute_version_age(state, now)
     gauges = [
         ("has_quorum", "1 if the ledger answers this node.", node.has_quorum),
         ("is_publisher", "1 on the node that publishes.", services.leadership.is_publisher()),

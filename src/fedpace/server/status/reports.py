@@ -1,11 +1,15 @@
 """Answers about versions and single devices, for the administration API and the dashboard."""
 
 import asyncio
+from collections.abc import Sequence
+from typing import Literal
 
 import msgspec
 
 from fedpace.ledger.devices import compute_device_key
+from fedpace.ledger.records import VersionEntry
 from fedpace.ledger.timeline.events import find_undoing_version
+from fedpace.ledger.timeline.state import EventKind
 from fedpace.monitoring.gate import build_decision_report
 from fedpace.monitoring.history import get_timeline
 from fedpace.monitoring.loss_estimates import estimate_version_loss
@@ -17,10 +21,13 @@ from fedpace.protocol.admin_messages import (
     VersionReport,
 )
 from fedpace.protocol.messages import Receipt, validate_device_id
+from fedpace.protocol.quality_status import LossEstimate
 from fedpace.rollout.membership import find_release, is_excluded
+from fedpace.server.authentication import is_device_revoked
 from fedpace.server.replica.receipts import build_receipt, find_update
 from fedpace.server.services import Services
 from fedpace.serving.history import list_trial_summaries
+from fedpace.serving.state import TrialSummary
 
 
 class ReportCollector:
@@ -36,6 +43,10 @@ class ReportCollector:
         evaluations = {evaluation.version: evaluation for evaluation in state.evaluations}
         summaries = list_trial_summaries(state.gate)
         trials = {item.decision.candidate_version: item for item in summaries}
+        channels: dict[int, Literal["stable", "canary"]] = {
+            state.metadata.get_highest_served_version(): "canary",
+            state.inference_version: "stable",
+        }
         version, reports = min(last_version, state.version), list[VersionReport]()
         while len(reports) < count and version >= 0:
             entry = await self._services.versions.find_entry_at_or_before(version)
@@ -51,16 +62,28 @@ class ReportCollector:
                     restored_version=entry.restored_version,
                     scores=evaluation.scores if evaluation else None,
                     is_accepted=evaluation.is_accepted if evaluation else None,
-                    loss=estimate_version_loss(state, summaries, entry.version),
+                    loss=await self._estimate_loss(entry, summaries),
                     decision=build_decision_report(trial) if trial else None,
-                    is_served=entry.version
-                    in (state.inference_version, state.metadata.get_highest_served_version()),
+                    is_served=entry.version in channels,
+                    channel=channels.get(entry.version) if len(channels) > 1 else None,
                     rolled_back_by=find_undoing_version(get_timeline(state).events, entry.version),
                 )
             )
             version = entry.version - 1
             await asyncio.sleep(0)  # A thousand estimates must not hold up the devices' requests.
         return convert_to_wall_times(state.metadata.clock, reports)
+
+    async def _estimate_loss(
+        self, entry: VersionEntry, summaries: Sequence[TrialSummary]
+    ) -> LossEstimate | None:
+        """No device trains an abort's version, so the training losses around it are not its own."""
+        state, versions = self._replica.state, [entry.version]
+        while (
+            entry.restored_version is not None and entry.training.digest != entry.inference.digest
+        ):
+            entry = await self._services.versions.find_entry_at_or_before(entry.restored_version)
+            versions.append(entry.version)
+        return estimate_version_loss(state, summaries, *versions)
 
     async def collect_device_report(self, actor: str, device_id: str, count: int) -> DeviceReport:
         validate_device_id(device_id)
@@ -78,7 +101,12 @@ class ReportCollector:
             receipts.append(await self._describe_receipt(build_receipt(row, state)))
         answers = (await self._query_refusals(device_id)).values()
         refusals = [refusal for answer in answers for refusal in answer or []]
-        key = compute_device_key(device_id)
+        key, events = compute_device_key(device_id), get_timeline(state).events
+        start_times = [
+            item.time_seconds
+            for item in events
+            if item.description.endswith(" started") and item.kind is EventKind.START
+        ]
         report = DeviceReport(
             device_id,
             receipts,
@@ -89,6 +117,8 @@ class ReportCollector:
             labels=state.find_labels(device_id),
             channel="canary" if find_release(state, key) else "stable",
             is_excluded=is_excluded(state, key),
+            is_revoked=is_device_revoked(state.metadata, device_id),
+            refusal_start_seconds=max(start_times, default=None),
         )
         return convert_to_wall_times(state.metadata.clock, report)
 

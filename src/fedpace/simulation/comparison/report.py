@@ -16,8 +16,9 @@ COLUMNS = {
     "Held loss": "The highest held-out loss of the served weights while the target must be held.",
     "Worst class": "The worst data class's loss at the start of that time, so it can be lower.",
     "Time to target": "Fleet time until the loss reaches the target and stays at or below it.",
-    "Speed-up": "The fastest published baseline's time divided by the policy's, with the range "
-    "over seeds. Below 1 the policy is slower; a seed that misses the target counts as 0.",
+    "Speed-up": "The fastest published baseline's time divided by the policy's on each seed, with "
+    "the range over seeds. Below 1 the policy is slower; a seed that misses the target counts as "
+    "0.",
     "Rejected": "The share of uploads that were not applied, up to the start of the hold.",
     "Uploads": "The bytes that the whole fleet uploaded, up to the same time.",
 }
@@ -36,7 +37,7 @@ def describe_seeds(comparison: Comparison) -> str:
 
 
 def describe_result(comparison: Comparison) -> str:
-    """Return one sentence on how the scenario's own policy did at the final target."""
+    """Return how the scenario's own policy did at the final target."""
     ranking = comparison.rankings[-1]
     own, target = ranking.scores[0], f"the final target loss of {median(ranking.targets):.4g}"
     names = dict.fromkeys(ranking.baseline_names)
@@ -50,10 +51,18 @@ def describe_result(comparison: Comparison) -> str:
     speed = f"{own.speedup:.2f} times as fast as"
     if own.speedup < 1:
         speed = f"which took {1 / own.speedup:.2f} times as long as"
-    return (
+    text = (
         f"{own.name} reached {target} in {_format_hours(own.time_to_target_seconds)}, "
-        f"{speed} {baseline}."
+        f"{speed} {baseline}. Its speed-up is {_format_speedup(own)}"
     )
+    if len(own.speedups) == 1:
+        return f"{text}."
+    return f"{text}, from each seed's own times, so it can differ from the ratio of the medians."
+
+
+def _format_speedup(score: Score) -> str:
+    bounds = f" ({min(score.speedups):.2f}-{max(score.speedups):.2f})"
+    return f"{score.speedup:.2f}x{bounds if len(score.speedups) > 1 else ''}"
 
 
 def describe_stopped_searches(comparison: Comparison, max_trial_count: int) -> str | None:
@@ -87,15 +96,12 @@ def format_title(ranking: Ranking) -> str:
 
 def format_row(score: Score) -> list[str]:
     """Return the cells under COLUMNS."""
-    speedup = f"{score.speedup:.2f}x"
-    if len(score.speedups) > 1:
-        speedup += f" ({min(score.speedups):.2f}-{max(score.speedups):.2f})"
     return [
         score.name,
         f"{score.held_loss:.4g}",
         f"{score.worst_class_loss:.4g}",
         _format_hours(score.time_to_target_seconds),
-        speedup if any(score.speedups) else "-",
+        _format_speedup(score) if any(score.speedups) else "-",
         f"{score.rejected_share:.0%}",
         f"{score.uploaded_bytes / 1e9:.3g} GB",
     ]
