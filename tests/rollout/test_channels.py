@@ -7,14 +7,12 @@ import msgspec
 import pytest
 
 from fedpace.errors import InputError
-from fedpace.ledger import records
 from fedpace.ledger.machine import apply_record
 from fedpace.ledger.snapshot import are_states_equal, decode_snapshot, encode_snapshot
 from fedpace.monitoring.rollout import find_rollout_problems
 from fedpace.protocol.messages import FailureCode, Feature
 from fedpace.rollout import stage_trials
 from fedpace.rollout.failures import FailureTally
-from fedpace.rollout.promotion import build_due_record
 from fedpace.serving.check_ins import should_ask_device
 from tests.support.core import MemoryCoordinator
 from tests.support.rollout import (
@@ -25,51 +23,15 @@ from tests.support.rollout import (
     publish_update,
     store_labels,
 )
-
-NORTH = [f"north-{index}" for index in range(600)]
-SOUTH = [f"south-{index}" for index in range(1400)]
-STAGE_SECONDS = 1000.0
-
-
-def create_fleet(*assignments):
-    """Version 1 is accepted, and waits for the stages 10% and region=north."""
-    coordinator = MemoryCoordinator()
-    store_labels(coordinator, {name: (f"region={name[:5]}",) for name in NORTH + SOUTH})
-    plan = "rollout.stages=['10%', 'Region=North']", f"rollout.stage_seconds={STAGE_SECONDS}"
-    change_settings(coordinator, *plan, *assignments)
-    publish_update(coordinator)
-    return coordinator
-
-
-def list_canary_devices(state):
-    return {
-        name
-        for name in NORTH + SOUTH
-        if check_in(state, name).inference_version > state.inference_version
-    }
-
-
-def apply_due_record(coordinator, delay_seconds=0.0):
-    """Return the action, or None."""
-    state, now_seconds = coordinator.state, coordinator.get_time() + delay_seconds
-    record = build_due_record(state.metadata, "first", state.incarnations["first"], now_seconds)
-    assert record is None or coordinator.apply_record(record)
-    return record and record.action
-
-
-def collect_reports(coordinator, get_candidate_loss):
-    """Let every device check in once. Return those that were asked."""
-    asked_ids = []
-    for name in NORTH + SOUTH:
-        now_seconds = coordinator.get_time()
-        if request := stage_trials.build_request(coordinator.state, name, set(), now_seconds):
-            assert coordinator.apply_record(request)
-            losses = 1.0, get_candidate_loss(len(asked_ids))
-            report = records.ValidationReportRecord(now_seconds, request.trial, name, *losses, 16)
-            assert coordinator.apply_record(report)
-            assert not coordinator.apply_record(report)
-            asked_ids.append(name)
-    return asked_ids
+from tests.support.stages import (
+    NORTH,
+    SOUTH,
+    STAGE_SECONDS,
+    apply_due_record,
+    collect_reports,
+    create_fleet,
+    list_canary_devices,
+)
 
 
 @pytest.mark.parametrize("cap_bytes", [0, 20_000])
@@ -198,10 +160,11 @@ def test_relabelled_device_stays_only_for_the_current_release():
     [
         (lambda index: 0.9, 32, "promote"),
         (lambda index: 1.1, 32, "abort"),
-        # One device with an absurd loss only calls for more reports, in either direction.
-        (lambda index: 0.9 if index else 1e30, 64, "promote"),
-        (lambda index: 1.15 if index else -1e30, 64, "abort"),
-        (lambda index: 0.5 if index % 2 else 2.0, 256, "promote"),  # Undecided, so the mean counts.
+        # An absurd gain is replaced by another report, and a loss that overflows is harm.
+        (lambda index: 1.15 if index else -1e30, 33, "abort"),
+        (lambda index: 0.9 if index else 1e30, 32, "abort"),
+        (lambda index: 0.5 if index % 2 else 1.5, 256, "promote"),  # Undecided, so the mean counts.
+        (lambda index: 0.5 if index % 2 else 1.6, 256, "abort"),
     ],
 )
 def test_next_stage_decides_from_its_own_devices(get_loss, expected_count, expected_action):
@@ -233,6 +196,7 @@ def test_burst_is_not_asked_beyond_the_missing_reports_until_they_are_late():
 
 def test_stage_without_further_devices_needs_no_report():
     coordinator = create_fleet("rollout.stages=['region=north', 'region=south']")
+    store_labels(coordinator, {"trainer": ("region=south",)})
     for _ in range(2):
         change_channels(coordinator, "promote")
     assert apply_due_record(coordinator, STAGE_SECONDS) == "promote"

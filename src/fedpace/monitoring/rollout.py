@@ -10,8 +10,9 @@ from fedpace.protocol.admin_messages import Problem
 from fedpace.protocol.labels import parse_selector
 from fedpace.protocol.rollout_status import AbortStatus, LabelStatus, ReleaseStatus, RolloutStatus
 from fedpace.rollout.channels import is_promotion_manual
+from fedpace.rollout.counts import DeviceCounter
 from fedpace.rollout.failures import ALL_DEVICES
-from fedpace.rollout.membership import EVERY_DEVICE, compute_shares, count_devices
+from fedpace.rollout.membership import EVERY_DEVICE, compute_shares
 from fedpace.rollout.promotion import review_release
 from fedpace.rollout.state import Release
 
@@ -22,9 +23,9 @@ _STALLED_SECONDS = 86400.0
 def summarize_rollout(state: LedgerState, now_seconds: float) -> RolloutStatus:
     """Its times are ledger times."""
     metadata, channels, jobs = state.metadata, state.metadata.channels, state.settings.jobs
-    abort = channels.last_abort
+    abort, counter = channels.last_abort, DeviceCounter(state)
     return RolloutStatus(
-        stages=_count_selected_devices(state, state.settings.rollout.stages),
+        stages=_count_selected_devices(counter, state.settings.rollout.stages),
         is_manual=is_promotion_manual(metadata),
         accepted_version=channels.accepted.version if channels.accepted else None,
         release=_describe_release(state, channels.release, now_seconds)
@@ -32,8 +33,8 @@ def summarize_rollout(state: LedgerState, now_seconds: float) -> RolloutStatus:
         else None,
         last_abort=AbortStatus(*msgspec.structs.astuple(abort)) if abort else None,
         configuration=jobs.configuration,
-        excluded=_count_selected_devices(state, jobs.excluded),
-        labels=list(_describe_labels(state)),
+        excluded=_count_selected_devices(counter, jobs.excluded),
+        labels=list(_describe_labels(state, counter)),
     )
 
 
@@ -53,8 +54,8 @@ def find_rollout_problems(state: LedgerState, now_seconds: float) -> Iterator[Pr
         yield Problem("release_stalled", f"version {version} awaits evidence: {review.explanation}")
 
 
-def _count_selected_devices(state: LedgerState, selectors: tuple[str, ...]) -> dict[str, int]:
-    return {str(parse_selector(text)): count_devices(state, [text]) for text in selectors}
+def _count_selected_devices(counter: DeviceCounter, selectors: tuple[str, ...]) -> dict[str, int]:
+    return {str(parse_selector(text)): counter.count_selected([text]) for text in selectors}
 
 
 def _describe_release(state: LedgerState, release: Release, now_seconds: float) -> ReleaseStatus:
@@ -65,19 +66,19 @@ def _describe_release(state: LedgerState, release: Release, now_seconds: float) 
         device_count=release.device_count,
         stage_time_seconds=release.stage_time_seconds,
         next_stage=release.trial.stage,
-        report_count=len(release.trial.changes),
+        report_count=release.trial.count_reports(),
         failed_count=len(release.failed_keys),
         verdict=review.action,
         explanation=review.explanation,
     )
 
 
-def _describe_labels(state: LedgerState) -> Iterator[LabelStatus]:
+def _describe_labels(state: LedgerState, counter: DeviceCounter) -> Iterator[LabelStatus]:
     catalog, excluded_counts = state.metadata.labels, Counter[str]()
     for index in compute_shares(state.metadata, state.settings.jobs.excluded).nonzero()[0].tolist():
         for label in (ALL_DEVICES, *catalog.label_sets[index]):
             excluded_counts[label] += catalog.device_counts[index]
-    counts = {ALL_DEVICES: count_devices(state, [EVERY_DEVICE]), **catalog.count_devices()}
+    counts = {ALL_DEVICES: counter.count_selected([EVERY_DEVICE]), **catalog.count_devices()}
     for label, count in counts.items():
         failures = state.metadata.failures.counts.get(label, {})
         yield LabelStatus(

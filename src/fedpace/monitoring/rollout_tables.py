@@ -3,6 +3,7 @@
 from typing import TYPE_CHECKING
 
 from fedpace.monitoring.tables import Row, format_time
+from fedpace.protocol.labels import parse_selector
 from fedpace.protocol.rollout_status import LabelStatus, RolloutStatus
 
 if TYPE_CHECKING:
@@ -53,7 +54,12 @@ def build_label_rows(rollout: RolloutStatus | None) -> list[Row]:
 
 
 def _describe_selectors(counts: dict[str, int]) -> list[str]:
-    return [f"{text} ({count:,} device{'s' * (count != 1)})" for text, count in counts.items()]
+    """A share also selects devices that have neither a label nor an update, and are unknown."""
+    return [
+        f"{text} ({'about ' * (parse_selector(text).share < 1)}"
+        f"{count:,} device{'s' * (count != 1)})"
+        for text, count in counts.items()
+    ]
 
 
 def _describe_plan(rollout: RolloutStatus, *, is_pinned: bool) -> str:

@@ -15,7 +15,7 @@ from collections.abc import Iterator
 import numpy as np
 from numpy.typing import NDArray
 
-from fedpace.ledger.key_index import DeviceKey
+from fedpace.ledger.key_index import DeviceKey, IntegerColumn
 
 SHARD_COUNT = 256
 # `release_tag` keeps a device in the canary channel after a change of its labels.
@@ -43,6 +43,20 @@ class LabelTable:
         if position < len(keys) and keys[position] == key[0]:
             return set_indexes[position], release_tags[position]
         return 0, 0
+
+    def has_rows(self, high_keys: IntegerColumn, low_keys: IntegerColumn) -> NDArray[np.bool_]:
+        """Return which of the devices with these halves of their keys have a row."""
+        has_row = np.zeros(len(high_keys), np.bool_)
+        if not self.row_count:
+            return has_row
+        shard_indexes = (low_keys % SHARD_COUNT).astype(np.uint8)
+        order = np.argsort(shard_indexes, kind="stable")
+        stops = np.cumsum(np.bincount(shard_indexes, minlength=SHARD_COUNT))
+        for indexes, columns in zip(np.split(order, stops[:-1]), self._columns, strict=True):
+            if len(keys := np.frombuffer(columns[0], LABEL_DTYPE["key"])):
+                queries = high_keys[indexes]
+                has_row[indexes] = keys.take(keys.searchsorted(queries), mode="clip") == queries
+        return has_row
 
     def get_columns(self, shard_index: int) -> Columns:
         """Return read-only views of one shard's columns."""

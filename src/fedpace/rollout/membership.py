@@ -1,7 +1,6 @@
 """Which devices are in the canary channel, and which are excluded from training."""
 
 import functools
-import math
 from collections.abc import Sequence
 
 import numpy as np
@@ -91,20 +90,6 @@ def can_validate_for_gate(state: LedgerState, device_id: str) -> bool:
         return True
     key = compute_device_key(device_id)
     return find_release(state, key) is None and not is_excluded(state, key)
-
-
-def count_devices(
-    state: LedgerState, selectors: Sequence[str], other_selectors: Sequence[str] = ()
-) -> int:
-    """Estimate how many devices match `selectors` and none of `other_selectors`.
-
-    A device without labels is known only once it has uploaded.
-    """
-    catalog = state.metadata.labels
-    counts = [max(len(state.devices) - sum(catalog.device_counts), 0), *catalog.device_counts[1:]]
-    shares = compute_shares(state.metadata, selectors)
-    shares -= compute_shares(state.metadata, other_selectors)
-    return round(math.fsum((np.maximum(shares, 0.0) * counts).tolist()))
 
 
 def compute_shares(metadata: Metadata, selectors: Sequence[str]) -> NDArray[np.float64]:

@@ -12,7 +12,7 @@ from fedpace.ledger.records import ChannelRecord
 from fedpace.ledger.state import Metadata
 from fedpace.rollout import stage_trials
 from fedpace.rollout.channels import is_promotion_manual
-from fedpace.rollout.state import Release
+from fedpace.rollout.state import Release, StageTrial
 
 # A few devices fail with any model. The upper bound limits the state.
 _MIN_FAILED_COUNT, MAX_FAILED_COUNT = 3, 1000
@@ -30,21 +30,32 @@ def review_release(metadata: Metadata, release: Release, now_seconds: float) -> 
     failed_limit = math.floor(settings.max_failure_share * release.device_count) + 1
     if len(release.failed_keys) >= min(max(failed_limit, _MIN_FAILED_COUNT), MAX_FAILED_COUNT):
         return Review("abort", f"{len(release.failed_keys):,} of its devices could not run it")
-    devices, count = (
-        f"devices of {trial.stage}" if trial.stage else "other devices",
-        len(trial.changes),
-    )
-    explanation = "no report is required"
+    explanation = _explain_trial(trial)
     if trial.is_worse is None:
-        return Review(None, f"{count} of {trial.required_count} {devices} have reported")
-    if count:
-        mean, standard_error = stage_trials.estimate_loss_change(trial)
-        explanation = f"the loss changed by {mean:+.1%} ± {standard_error:.1%} on {count} {devices}"
-    if trial.is_worse:
+        return Review(None, explanation)
+    if trial.is_final or (trial.is_worse and metadata.format_version < 5):
         return Review("abort", explanation)
     if (seconds := release.stage_time_seconds + settings.stage_seconds - now_seconds) > 0:
         return Review(None, f"{explanation}; the stage lasts another {seconds:,.0f} s")
-    return Review("promote", explanation)
+    return Review("abort" if trial.is_worse else "promote", explanation)
+
+
+def _explain_trial(trial: StageTrial) -> str:
+    devices = f"devices of {trial.stage}" if trial.stage else "other devices"
+    count = trial.count_reports()
+    if trial.is_worse is None:
+        text = f"{count} of {min(trial.required_count, trial.max_report_count)} {devices}"
+        unusable_count = max(len(trial.losses) - count, 0)
+        suffix = f", and {unusable_count} more had unusable losses" if unusable_count else ""
+        return f"{text} have reported{suffix}"
+    if (estimate := stage_trials.get_estimate(trial)) is None:
+        return "no report is required"
+    if estimate.has_failures:
+        return f"its loss is not finite on some of {count} {devices}"
+    return (
+        f"the loss changed by {estimate.change:+.1%} ± {estimate.standard_error:.1%} on {count} "
+        f"{devices}{', with the largest losses scaled down' if estimate.is_limited else ''}"
+    )
 
 
 def build_due_record(

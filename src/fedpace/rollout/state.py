@@ -42,6 +42,16 @@ class Offer(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     scores: dict[str, float] = {}
 
 
+class StageEstimate(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The change of the mean loss and its standard error, as shares of the stable loss."""
+
+    report_count: int  # Of the usable reports.
+    change: float
+    standard_error: float
+    is_limited: bool = False  # The largest reports were scaled down.
+    has_failures: bool = False  # More losses are non-finite for the release than for stable.
+
+
 class StageTrial(msgspec.Struct, forbid_unknown_fields=True):
     """The devices that `stage` would add compare the release with the stable version."""
 
@@ -50,8 +60,23 @@ class StageTrial(msgspec.Struct, forbid_unknown_fields=True):
     max_report_count: int = 0
     required_count: int = 0  # The number of reports at which it is reviewed next.
     request_times: dict[str, float] = {}  # By device_id, for the unanswered requests.
-    changes: dict[str, float] = {}  # By device_id: the relative change of its loss.
+    changes: dict[str, float] = {}  # At format 4, by device_id: the relative change of its loss.
     is_worse: bool | None = None  # None: undecided.
+    # The remaining fields exist from format 5 on.
+    first_number: int | None = None  # Reports under the numbers up to `number` count.
+    start_seconds: float | None = None  # Of the first request under `number`.
+    losses: dict[str, tuple[float, float]] = {}  # By device_id: stable, then the release.
+    estimate: StageEstimate | None = None
+    is_final: bool = False  # It is worse, whatever further reports say.
+    device_count: int = 0  # A lower bound on the stage's known devices.
+    sampled_count: int = 0  # The same, without those that labels or settings added after a report.
+
+    def has_report(self, device_id: str) -> bool:
+        return device_id in self.losses or device_id in self.changes
+
+    def count_reports(self) -> int:
+        """Return the number of usable reports."""
+        return self.estimate.report_count if self.estimate else len(self.changes)
 
 
 class StageComparison(NamedTuple):

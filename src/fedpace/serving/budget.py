@@ -50,7 +50,11 @@ def _get_validations_per_age(gate: ServingGate) -> int:
 
 def charge_validation(gate: ServingGate, settings: ValidationSettings, now_seconds: float) -> None:
     gate.next_trial_seconds += gate.get_age_seconds(now_seconds) / _get_validations_per_age(gate)
-    # Unused requests accumulate for an hour.
+    charge_report(gate, settings, now_seconds)
+
+
+def charge_report(gate: ServingGate, settings: ValidationSettings, now_seconds: float) -> None:
+    """Charge one request to `max_reports_per_hour`. Unused ones accumulate for an hour."""
     paid_seconds = max(now_seconds - _HOUR_SECONDS, gate.budget_time_seconds)
     gate.budget_time_seconds = paid_seconds + _HOUR_SECONDS / settings.max_reports_per_hour
 
