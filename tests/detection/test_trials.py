@@ -227,8 +227,23 @@ def test_metrics_alone_cost_no_validation_and_no_time():
     assert fleet.values == {"missed": 0.5}
 
 
+def test_every_label_with_a_report_has_its_metrics_until_the_fleet_drops_it(monkeypatch):
+    monkeypatch.setattr(results, "MAX_LABEL_COUNT", 100)
+    driver = DetectorDriver(false_alarm_rate=0.05)
+    change_settings(driver.coordinator, "rollout.promotion=manual")
+    for name in ("feeder", "line", "pole"):
+        changes = {f"meter-{i}": ("feeder=", "line=", f"{name}={i}") for i in range(100)}
+        store_labels(driver.coordinator, changes)
+        driver.decide_version()
+        status = summarize_detection(driver.metadata)
+        fleet, *labels = status.models[-1].labels
+        assert len(labels) == fleet.report_count > results.MAX_HISTOGRAM_LABEL_COUNT
+        assert all("false_alarm_rate" in item.values for item in labels)
+        assert len(status.stable.labels) <= 101
+
+
 def test_state_is_bounded_in_versions_labels_and_names(monkeypatch):
-    for name in ("MAX_ACCEPTED_COUNT", "MAX_LABEL_COUNT", "MAX_COUNTER_NAME_COUNT"):
+    for name in ("MAX_ACCEPTED_COUNT", "MAX_HISTOGRAM_LABEL_COUNT", "MAX_COUNTER_NAME_COUNT"):
         monkeypatch.setattr(results, name, 3)
     monkeypatch.setattr(results, "MAX_DETAILED_COUNT", 2)
 
@@ -241,7 +256,9 @@ def test_state_is_bounded_in_versions_labels_and_names(monkeypatch):
     for _ in range(5):
         driver.decide_version()
     models = summarize_detection(driver.metadata).models
-    assert [(item.version, len(item.labels)) for item in models] == [(3, 1), (4, 4), (5, 4)]
+    counts = [sum(bool(label.normal_scores) for label in item.labels) for item in models]
+    assert ([item.version for item in models], counts) == ([3, 4, 5], [0, 4, 4])
+    assert len(models[0].labels) == 1
     assert {len(item.labels[0].counters) for item in models} == {3}
 
 

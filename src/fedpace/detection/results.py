@@ -9,12 +9,13 @@ from fedpace.detection.estimates import Report, Terms
 from fedpace.detection.state import ALL_DEVICES, MetricSums, ModelResult, Threshold
 from fedpace.ledger.records import StoredWeights
 from fedpace.ledger.state import LedgerState, Metadata
-from fedpace.protocol.metrics import ALARM_METRICS, sum_histograms
+from fedpace.protocol.labels import MAX_LABEL_COUNT
+from fedpace.protocol.metrics import ALARM_METRICS, ModelMetrics, sum_histograms
 
 MAX_ACCEPTED_COUNT, MAX_WITHHELD_COUNT = 128, 32
 # These many of the last validated models keep their labels and histograms, as live weights do.
 MAX_DETAILED_COUNT = 4
-MAX_LABEL_COUNT = 64
+MAX_HISTOGRAM_LABEL_COUNT = 64  # Further labels have only their metrics, from format 5 on.
 MAX_COUNTER_NAME_COUNT = 16  # Per model.
 
 
@@ -56,10 +57,20 @@ def add_reports(state: LedgerState, result: ModelResult, reports: Sequence[Repor
     for index, report in enumerate(reports):
         for label in (ALL_DEVICES, *state.find_labels(report.device_id)):
             indexes_by_label[label].append(index)
+    has_all_labels = state.format_version >= 5
+    if has_all_labels and len(result.sums.keys() | indexes_by_label) > 1 + MAX_LABEL_COUNT:
+        # The fleet's limit on labels then bounds the sums.
+        labels = {ALL_DEVICES}.union(*state.metadata.labels.label_sets)
+        result.sums = {label: sums for label, sums in result.sums.items() if label in labels}
+    histogram_labels = set(list(result.sums)[: 1 + MAX_HISTOGRAM_LABEL_COUNT])
     for label in sorted(indexes_by_label, key=lambda item: (-len(indexes_by_label[item]), item)):
-        if label in result.sums or len(result.sums) <= MAX_LABEL_COUNT:
+        if label not in result.sums and len(result.sums) <= MAX_HISTOGRAM_LABEL_COUNT:
+            histogram_labels.add(label)
+        if has_all_labels or label in histogram_labels:
             sums = result.sums.setdefault(label, MetricSums())
             _add_label_reports(sums, reports, terms, indexes_by_label[label])
+        if label in histogram_labels:
+            _add_histograms(sums, [reports[index].metrics for index in indexes_by_label[label]])
 
 
 def discard_old_results(metadata: Metadata, kept_digests: Collection[bytes]) -> None:
@@ -90,6 +101,9 @@ def _add_label_reports(
         if name not in ALARM_METRICS:
             count = sum(item.counters.get(name, 0) for item in metrics)
             sums.counters[name] = sums.counters.get(name, 0) + count
+
+
+def _add_histograms(sums: MetricSums, metrics: Sequence[ModelMetrics]) -> None:
     sums.normal_scores = sum_histograms(
         [sums.normal_scores, *(item.normal_scores for item in metrics)]
     )
