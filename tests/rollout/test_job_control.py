@@ -13,8 +13,9 @@ from fedpace.ledger.settings import Settings
 from fedpace.monitoring.rollout import summarize_rollout
 from fedpace.protocol.labels import format_label, unify_spellings
 from fedpace.protocol.messages import FailureCode, Feature
+from fedpace.rollout.counts import DeviceCounter
 from fedpace.rollout.failures import FailureTally
-from fedpace.rollout.membership import count_devices, is_excluded
+from fedpace.rollout.membership import is_excluded
 from fedpace.rollout.settings import JobSettings, RolloutSettings
 from fedpace.serving.census import panel
 from fedpace.simulation.scenario import TaskSpec
@@ -215,7 +216,7 @@ def test_selector_ignores_letter_case_beyond_lower_case(spellings, format_versio
     change_settings(coordinator, f"jobs.excluded=['region={spellings[0]}']")
     excluded = [is_excluded(coordinator.state, compute_device_key(name)) for name in changes]
     assert excluded == [True, format_version >= 5, False]
-    assert count_devices(coordinator.state, coordinator.state.settings.jobs.excluded) == sum(
-        excluded
-    )
+    assert DeviceCounter(coordinator.state).count_selected(
+        coordinator.state.settings.jobs.excluded
+    ) == sum(excluded)
     assert len(set(unify_spellings(changes, []).values())) == 2
