@@ -2,12 +2,14 @@
 
 import asyncio
 import contextlib
+from unittest.mock import Mock
 
 import pytest
 
 from fedpace.errors import UnavailableError
 from fedpace.log.etcd import keyspace, recent_records
 from fedpace.log.etcd.failover import Failover
+from fedpace.log.etcd.follower import Follower
 from fedpace.log.etcd.keyspace import Position
 from fedpace.log.etcd.recent_records import RecentRecords
 from fedpace.log.ledger_log import Manifest
@@ -29,7 +31,7 @@ def create_voter_and_reader(reader_cluster_id=7):
     reader = RecentRecords(Peer(), peer, lambda: reader_cluster_id)
 
     def read_after(version, head_version):
-        return reader.read_records(None, Position(version, 0), Position(head_version, 0), 30)
+        return reader.read_records([None], Position(version, 0), Position(head_version, 0), 30)
 
     return voter, read_after
 
@@ -102,3 +104,16 @@ async def test_node_without_a_watch_gets_every_record(
     assert spare_records == voter_records
     assert spare_records[-1] == cluster.acknowledged[30]
     assert bool(read_versions) == (failing_handler is not None)
+
+
+async def test_node_that_is_far_behind_reads_its_backlog_in_one_call():
+    """Voter a was paused with it, and b is silent."""
+    records, handlers = [b"record"] * 3000, {"a": fail_call, "b": lambda _: asyncio.Event().wait()}
+    RecentRecords(peer := Peer(), None, lambda: 7).add_records(records, Position(3001, 3001))
+    client = Mock(call=lambda name, _, body, **__: handlers.get(name, peer.handler)(body))
+    failover = Mock(voters=list("abc"), preferred="a", interval_factor=1)
+    follower = Follower(
+        None, failover, Position(3001, 3001), RecentRecords(Peer(), client, lambda: 7)
+    )
+    assert await follower._read_records(Position(1, 1), 4) == (records, Position(3001, 3001))
+    failover.run_request.assert_not_called()

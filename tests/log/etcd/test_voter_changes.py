@@ -3,18 +3,20 @@
 import asyncio
 import contextlib
 import signal
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
 
 from fedpace.errors import UnavailableError
 from fedpace.log.etcd import keyspace, membership
+from fedpace.log.etcd.candidacy import Candidacy
 from fedpace.log.etcd.directory import MemberDirectory
-from fedpace.log.etcd.gate_messages import RosterMessage
+from fedpace.log.etcd.gate_messages import RosterMessage, SupervisorStatus
 from fedpace.log.etcd.gateway import RangeResponse
 from fedpace.log.etcd.roster import create_roster, read_roster_file, write_roster_file
 from fedpace.log.etcd.roster_tracker import RosterTracker
+from fedpace.log.etcd.voter_changes import Membership, VoterChanges
 from fedpace.log.ledger_log import Manifest
 from tests.support.etcd_cluster import NAMES, EtcdCluster, create_voter
 from tests.support.etcd_damage import shift_applied_index, start_on_full_disk
@@ -175,6 +177,28 @@ async def test_working_voter_does_not_rejoin_while_it_is_being_removed(cluster):
     await cluster.remove_voter("node3")
     await cluster.wait_for_status("node3", lambda status: "to be invited" in status.reason)
     assert "etcd is joining" not in (cluster.directory / "node3.log").read_text()
+
+
+async def test_restarted_voter_does_not_rejoin_while_another_node_removes_it():
+    voters = {name: create_voter(name) for name in NAMES}
+    client = AsyncMock(node_name="node1", voters=voters)
+    client.get_other_voters = lambda: [voters["node1"], voters["node2"]]
+    changes = VoterChanges(None, client, Mock(list_voters=lambda: list(voters.values())), None)
+    current = Membership(None, [])
+    candidacy = Candidacy(voters["node3"], AsyncMock(), client, Mock(), AsyncMock(state=None))
+    candidacy._changes.finish_change.return_value = current
+    client.read_statuses.side_effect = lambda: dict.fromkeys(
+        NAMES[:2], SupervisorStatus("running", "", "", removed_name=changes.removed_name)
+    )
+
+    async def fail_during_removal():
+        assert await candidacy.read_quorum_of_others() is None
+        raise UnavailableError("no quorum")
+
+    changes.finish_change = fail_during_removal
+    with pytest.raises(UnavailableError):
+        await changes.remove_voter("node3", {})
+    assert await candidacy.read_quorum_of_others() is current
 
 
 async def test_promotion_waits_until_both_voters_store_the_roster(cluster):

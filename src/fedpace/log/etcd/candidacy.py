@@ -85,6 +85,8 @@ class Candidacy:
         self.cold_start_failure = (
             coordinator_status.cold_start_failure if coordinator_status else ""
         )
+        if any(status.removed_name == self._own_member.name for status in statuses.values()):
+            return None
         others = self._client.get_other_voters()
         # A supervisor that does not answer may be paused while its member works.
         if len(others) == VOTER_COUNT - 1 and all(

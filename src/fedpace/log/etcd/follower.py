@@ -5,7 +5,7 @@ The watch always starts at the current revision and is never trusted to be compl
 
 A watch wakes etcd and the node for each record. In a large cluster, a node without a vote therefore
 reads records in batches: when a request needs them, and otherwise at each poll of the head. It
-gets them from a voter's memory if it can.
+gets them from a voter's memory if it can, and so does any node that is far behind.
 """
 
 import asyncio
@@ -31,6 +31,9 @@ _WATCH_TIMEOUT_SECONDS = 0.3
 _POLL_SECONDS, _MAX_POLL_SECONDS, _POLL_TIMEOUT_SECONDS = 0.5, 2.0, 2.0
 # Without a watch. Each poll then also reads records, and requests cause most reads anyway.
 _BATCH_SECONDS = 1.0
+# etcd returns at most 127 records per request, which between sites is little more than new ones
+# arrive meanwhile. The timeout allows for a new connection and TCP's slow start.
+_BACKLOG_RECORD_COUNT, _BACKLOG_TIMEOUT_SECONDS = 128, 2.0
 _MAX_BUFFER_BYTES = 8 << 20
 RETRY_SECONDS = 0.1
 
@@ -139,14 +142,27 @@ class Follower:
         return self._watch_revision > position.revision
 
     async def _read_records(self, after: Position, count: int) -> tuple[list[bytes], Position]:
-        if self._recent_records is not None and not self.should_watch():
-            voter, delay_seconds = self._failover.preferred, self._failover.compute_probe_delay()
-            batch = await self._recent_records.read_records(voter, after, self._head, delay_seconds)
-            if batch is not None:
-                self.observe_head(batch[1])
-                return batch
+        if (batch := await self._read_recent_records(after)) is not None:
+            self.observe_head(batch[1])
+            return batch
         return await self._failover.run_request(
             lambda voter: keyspace.read_records(self._gateway, voter, after, self._head, count)
+        )
+
+    async def _read_recent_records(self, after: Position) -> tuple[list[bytes], Position] | None:
+        recent_records, failover, head = self._recent_records, self._failover, self._head
+        if recent_records is None:
+            return None
+        if not self.should_watch():
+            delay_seconds = failover.compute_probe_delay()
+            return await recent_records.read_records(
+                [failover.preferred], after, head, delay_seconds
+            )
+        if head.version - after.version < _BACKLOG_RECORD_COUNT:
+            return None
+        # The preferred voter may have been paused or cut off together with this node.
+        return await recent_records.read_records(
+            failover.voters, after, head, _BACKLOG_TIMEOUT_SECONDS
         )
 
     def should_watch(self) -> bool:

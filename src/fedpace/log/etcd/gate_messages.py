@@ -61,6 +61,8 @@ class SupervisorStatus(msgspec.Struct):
     roster_epoch: int = FIXED_EPOCH
     # The nodes that an operator has declared lost for the next cold start.
     lost_names: list[str] = []
+    # The voter that this node is removing. A rejoin at the same time would fail, and start over.
+    removed_name: str = ""
 
     @property
     def is_running(self) -> bool:

@@ -1,4 +1,4 @@
-"""Passes the latest records from the voters' memory to the nodes that have no watch.
+"""Passes the latest records from the voters' memory to nodes that lag or have no watch.
 
 In etcd, each record is a range operation and a JSON object for each of those nodes. Here a read
 has one fixed cost. The voter's follower has verified the records and their numbering, and committed
@@ -7,9 +7,10 @@ records never change. Whatever fails or is late here is read from etcd instead.
 
 import asyncio
 import contextlib
+import itertools
 import time
 from collections import deque
-from collections.abc import Callable
+from collections.abc import Callable, Sequence
 
 import msgspec
 
@@ -20,7 +21,7 @@ from fedpace.log.etcd.keyspace import Position
 from fedpace.transport.peers import PeerClient, PeerServer
 
 _CALL_NAME = "log.read_recent"  # Release 0.3.0 has no handler.
-_MAX_BYTES, _MAX_RECORD_COUNT = 2 << 20, 2048
+_MAX_BYTES, _MAX_RECORD_COUNT = 2 << 20, 16_384
 # For a voter's own follower to get a record that is already committed.
 _WAIT_SECONDS = 0.1
 # A late call runs on, since a timeout would discard its connection.
@@ -65,19 +66,27 @@ class RecentRecords:
         self._changed.clear()
 
     async def read_records(
-        self, voter: Member, after: Position, head: Position, timeout_seconds: float
+        self, voters: Sequence[Member], after: Position, head: Position, timeout_seconds: float
     ) -> _Batch | None:
-        """Return at least one record after `after`. None: the caller must read from etcd."""
+        """Return at least one record after `after`. None: the caller must read from etcd.
+
+        It gives up once most of `voters` have failed, since the last may be silent.
+        """
         if time.monotonic() < self._retry_time or (cluster_id := self._get_cluster_id()) is None:
             return None
         body = msgspec.msgpack.encode(_Request(cluster_id, after.version, head.version))
-        call = start_task(
-            self._client.call(voter, _CALL_NAME, body, timeout_seconds=_TIMEOUT_SECONDS)
-        )
-        await asyncio.wait([call], timeout=timeout_seconds)
-        if call.done():
-            with contextlib.suppress(UnavailableError):
-                return _BATCH_DECODER.decode(call.result())
+        calls = {
+            start_task(self._client.call(voter, _CALL_NAME, body, timeout_seconds=_TIMEOUT_SECONDS))
+            for voter in voters
+        }
+        deadline = time.monotonic() + timeout_seconds
+        while 2 * len(calls) >= len(voters) and (seconds := deadline - time.monotonic()) > 0:
+            done, calls = await asyncio.wait(
+                calls, timeout=seconds, return_when=asyncio.FIRST_COMPLETED
+            )
+            for call in done:
+                with contextlib.suppress(UnavailableError):
+                    return _BATCH_DECODER.decode(call.result())
         self._retry_time = time.monotonic() + _RETRY_SECONDS
         return None
 
@@ -93,5 +102,5 @@ class RecentRecords:
         record_count = self._position.version - request.after_version
         if not 0 < record_count <= len(self._records):
             raise UnavailableError(f"no record after version={request.after_version} is in memory")
-        records = [self._records[index] for index in range(-record_count, 0)]
+        records = list(itertools.islice(reversed(self._records), record_count))[::-1]
         return msgspec.msgpack.encode((records, self._position))

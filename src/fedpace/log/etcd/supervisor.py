@@ -208,6 +208,7 @@ class EtcdSupervisor:
             has_failed_check=self._health.has_failed_check,
             roster_epoch=self.rosters.stored_epoch,
             lost_names=[] if process else self._member.directory.read_lost_names(),
+            removed_name=self.changes.removed_name,
         )
 
     def is_vote_in_transfer(self) -> bool:

@@ -62,6 +62,7 @@ class VoterChanges:
         self.state: VoterState | None = None  # As last read.
         self._read_lock = asyncio.Lock()
         self._avoided_name = ""
+        self.removed_name = ""  # While `remove_voter` runs.
 
     def follow_voters(self) -> None:
         voters = self._rosters.list_voters()
@@ -147,6 +148,15 @@ class VoterChanges:
 
     async def remove_voter(self, name: str, removal_times: dict[str, list[float]]) -> None:
         """Remove `name` from etcd and then from the roster. Return once the other two store it."""
+        self.removed_name = name
+        try:
+            await self._remove_from_etcd_and_roster(name, removal_times)
+        finally:
+            self.removed_name = ""
+
+    async def _remove_from_etcd_and_roster(
+        self, name: str, removal_times: dict[str, list[float]]
+    ) -> None:
         current = await self.finish_change()
         state = _require_state(current)
         pair = [voter for voter in self._rosters.list_voters() if voter.name != name]
