@@ -11,7 +11,7 @@ import pytest
 from fedpace.aggregation.checkpoint import encode_policy
 from fedpace.aggregation.replay import replay_publication, select_logged_updates
 from fedpace.ledger import records
-from fedpace.ledger.machine import apply_record
+from fedpace.ledger.machine import apply_record, discard_history
 from fedpace.ledger.snapshot import are_states_equal, decode_snapshot, encode_snapshot
 from fedpace.server.publication.upgrader import build_upgrade_record
 from tests.support.random_history import RandomHistory
@@ -47,6 +47,12 @@ class InvariantChecker:
             assert "step_failed" not in metadata.outcome_counts
 
 
+def discard_old_versions(state):
+    """Each node does so when it applies a seal, so no decision may depend on those versions."""
+    if state.minimum_base_version > min(state.versions):
+        discard_history(state, update_count=0, version=state.version)
+
+
 async def replay_history(history, valid_records):
     """Skip the invalid records and restart from snapshots, as a node does after seals."""
 
@@ -63,6 +69,7 @@ async def replay_history(history, valid_records):
             policy_state = checkpoint.policy and encode_policy(checkpoint.policy)
             assert policy_state == history.contents.get(record.entry.policy_state)
         assert apply_record(state, sequence, record)
+        discard_old_versions(state)
         if sequence % 100 == 0:
             state = decode_snapshot(b"".join(encode_snapshot(state)))
     state.metadata.sequence = len(history.log)
@@ -81,4 +88,5 @@ async def test_random_history_keeps_the_invariants_and_replays(seed):
     history.run_history(record_count)
     state = history.state
     assert sum(state.outcome_counts.values()) == state.updates.next_number > 0
+    discard_old_versions(state)
     assert are_states_equal(await replay_history(history, checker.valid_records), state)

@@ -95,7 +95,8 @@ class Settings(_Section, frozen=True):
     max_staleness: Annotated[int, msgspec.Meta(ge=0, le=1_000_000)] = 5000
     # An update with a larger Euclidean norm is refused.
     max_update_norm: Annotated[float, msgspec.Meta(gt=0, le=1e30)] = 1e6
-    # The least time between versions, whatever the policy asks for.
+    # The least time between versions, whatever the policy asks for. A pause, or 140,000 pending
+    # updates, which fill a version, publish at once.
     minimum_interval_seconds: _NonNegative = 1.0
     # The longest time for which a pending update waits for a version.
     maximum_interval_seconds: _Positive = 3600.0

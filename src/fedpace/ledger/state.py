@@ -249,6 +249,11 @@ class LedgerState:
     def get_current_entry(self) -> VersionEntry:
         return self.metadata.versions[self.metadata.version]
 
+    def find_shared_entry(self, version: int) -> VersionEntry | None:
+        """Return an entry that every node has. Older ones last until a node applies a seal."""
+        is_old = version < self.metadata.minimum_base_version and self.metadata.format_version >= 5
+        return None if is_old else self.metadata.versions.get(version)
+
     def get_last_seal(self) -> Seal:
         return self.metadata.get_last_seal()
 

@@ -108,7 +108,7 @@ def has_group_departed(state: LedgerState, candidate_version: int = -1) -> bool:
     if has_check_in_drop(state.metadata) or is_outage_suspected(state.metadata):
         return True
     census = state.metadata.census
-    entry = state.versions.get(candidate_version)
+    entry = state.find_shared_entry(candidate_version)
     candidate_seconds = np.inf if entry is None else entry.time_seconds
     if has_cohort_departed(census, _get_earliest_seconds(state), candidate_seconds):
         return True

@@ -200,7 +200,7 @@ def find_probed_trial(state: LedgerState, record: JobRecord) -> Comparison | Non
 
     The job is spent either way, so a trial takes more of them than it has asked for.
     """
-    trial, entry = state.metadata.serving.trial, state.versions.get(record.base_version)
+    trial, entry = state.metadata.serving.trial, state.find_shared_entry(record.base_version)
     if trial is None or entry is None or entry.probe is None or entry.probe.trial != trial.number:
         return None
     key = get_probe_key(record.base_version, record.device_id)
