@@ -21,7 +21,7 @@ def test_cancelled_trial_does_not_show_zero_reports(format_version):
     change_channels(driver.coordinator, "pin", version=1, is_pinned=True)
     row = build_decision_row(build_decision_report(driver.gate.summaries[-1]))
     assert report_count and row["decision"] == "cancelled"
-    assert row["reports"] in (None, report_count)
+    assert row["reports"] == (None if format_version == 4 else report_count)
 
 
 def test_first_step_of_a_removal_is_a_change_of_members():

@@ -27,6 +27,7 @@ from fedpace.rollout import channels, exclusion, stage_trials
 from fedpace.rollout.failures import apply_failure_record
 from fedpace.rollout.labels import apply_label_record
 from fedpace.rollout.state import Offer
+from fedpace.serving import trials
 from fedpace.serving.step_inputs import observe_served_weights
 
 _MAX_ARCHIVE_GAP_COUNT = 1024
@@ -63,6 +64,7 @@ def apply_record(state: LedgerState, sequence: int, record: Record) -> bool:
     is_event = get_rules(metadata).is_event(state, record)
     is_valid = _apply_other_record(state, record)
     if step_key != (metadata.version, metadata.control_epoch):
+        channels.discard_unapproved_offer(metadata)
         observe_served_weights(metadata)
     if is_valid and is_event and metadata.timeline is not None:
         with contain_defect(metadata):
@@ -276,7 +278,7 @@ def _apply_control_record(
             channels.set_pin(metadata, record.time_seconds, is_pinned=record.is_pinned)
         case records.ChannelRecord():
             if not record.stage:  # The gate compares with the stable weights, and no others.
-                get_rules(metadata).observe_restart(metadata)
+                trials.observe_channel_record(metadata, record)
             channels.apply_record(state, record)
             _raise_minimum_base_version(metadata)
         case records.SettingsRecord():
@@ -301,7 +303,7 @@ def _apply_control_record(
                 exclusion.update_census(state)
                 get_rules(metadata).observe_settings(state, previous_settings)
             with contain_defect(metadata):
-                channels.observe_settings(state)
+                channels.observe_settings(state, previous_settings)
         case records.PauseRecord():
             metadata.is_paused = record.is_paused
         case records.MemberRecord(member=member) if member is not None:

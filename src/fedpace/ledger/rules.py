@@ -178,7 +178,7 @@ class Rules:
         gate.apply_settings(state, previous_settings)
 
     def observe_restart(self, metadata: Metadata) -> None:
-        """A rollback, an import or a pin is about to replace the served weights."""
+        """A rollback or an import is about to replace the served weights."""
         trials.restart_gate(metadata)
 
     def is_gating(self, metadata: Metadata) -> bool:

@@ -32,7 +32,7 @@ def build_decision_report(summary: TrialSummary) -> DecisionReport:
         decision.served_version,
         decision.reason.value,
         decision.group,
-        overall.report_count if overall else 0,
+        overall.report_count if overall else summary.report_count,
         overall.served_loss if overall else None,
         overall.candidate_loss if overall else None,
         evidence=decision.evidence.value,

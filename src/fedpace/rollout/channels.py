@@ -16,13 +16,16 @@ import msgspec
 
 from fedpace.errors import InputError
 from fedpace.ledger.records import ChannelRecord, StoredWeights, VersionEntry
+from fedpace.ledger.settings import Settings
 from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.protocol.labels import parse_selector
 from fedpace.protocol.rollout_status import ChannelRequest
-from fedpace.rollout import stage_trials
+from fedpace.rollout import approvals, stage_trials
 from fedpace.rollout.settings import MAX_STAGE_COUNT
-from fedpace.rollout.state import Abort, Offer, Pin, Release
+from fedpace.rollout.state import Abort, Channels, Offer, Pin, Release
 from fedpace.rollout.withdrawals import record_withdrawal
+from fedpace.serving.groups import reset_accepted_changes
+from fedpace.serving.regressions import copy_regressions
 
 FORMAT_MESSAGE = "pins and channels need format_version=4, so every member must run this release"
 _MAX_REACHED_COUNT = 4 * MAX_STAGE_COUNT
@@ -47,12 +50,22 @@ def serve_candidate(
     metadata: Metadata, version: int, weights: StoredWeights, scores: dict[str, float]
 ) -> bool:
     """Take weights that the gate has accepted. Return whether they are now the stable ones."""
-    if is_staged(metadata) and version != metadata.inference_version:
-        metadata.channels.accepted = Offer(version, weights, scores)
-        return False
-    metadata.inference_version, metadata.inference = version, weights
-    metadata.inference_scores = scores
-    return True
+    if version == metadata.inference_version:  # The hook has scored them again.
+        metadata.inference, metadata.inference_scores = weights, scores
+        return True
+    offer = Offer(version, weights, scores)
+    if metadata.format_version >= 5:
+        metadata.channels.accepted_digest = weights.digest
+    if not is_staged(metadata):
+        set_stable_version(metadata, offer)
+        return True
+    release = metadata.channels.release
+    if (approval := approvals.build_approval(metadata)) is not None:
+        offer = Offer(version, weights, scores, approval, copy_regressions(metadata.serving))
+        if release is not None and version <= release.offer.version:  # An operator was faster.
+            return False
+    metadata.channels.accepted = offer
+    return False
 
 
 def set_pin(metadata: Metadata, time_seconds: float, *, is_pinned: bool) -> None:
@@ -60,7 +73,11 @@ def set_pin(metadata: Metadata, time_seconds: float, *, is_pinned: bool) -> None
 
 
 def set_stable_version(metadata: Metadata, offer: Offer) -> None:
-    """The caller restarts the gate, whose evidence compares with the previous stable weights."""
+    """Every change of the stable version ends here.
+
+    Unless the gate itself has made it, the caller restarts the gate, whose evidence compares with
+    the previous stable weights.
+    """
     metadata.inference_version, metadata.inference = offer.version, offer.weights
     metadata.inference_scores, channels = offer.scores, metadata.channels
     channels.accepted = None
@@ -70,10 +87,39 @@ def set_stable_version(metadata: Metadata, offer: Offer) -> None:
         channels.release = None
 
 
-def observe_settings(state: LedgerState) -> None:
-    if not is_staged(state.metadata):
-        state.metadata.channels.accepted = None
+def observe_settings(state: LedgerState, previous: Settings) -> None:
+    metadata, channels = state.metadata, state.metadata.channels
+    if metadata.format_version >= 5:
+        _convert_offers(metadata)
+        if approvals.are_limits_stricter(metadata.settings, previous):
+            channels.accepted = None
+        ratio = metadata.settings.validation.max_regression_ratio
+        if ratio != previous.validation.max_regression_ratio:  # The gate has reset its sums too.
+            _replace_offers(channels, regressions=None)
+        if metadata.settings.evaluation.hook != previous.evaluation.hook:
+            _replace_offers(channels, scores={})
+    if not is_staged(metadata):
+        channels.accepted = None
     stage_trials.update_trial(state)
+
+
+def discard_unapproved_offer(metadata: Metadata) -> None:
+    """Call it after each record that invalidates a running step, which may read the offer."""
+    accepted = metadata.channels.accepted
+    if accepted is not None and not approvals.is_approved(metadata, accepted):
+        metadata.channels.accepted = None
+
+
+def find_offer(metadata: Metadata, record: ChannelRecord) -> Offer | None:
+    """Return what `record` gives to further devices, if anything."""
+    if record.action == "abort" or record.version is None:
+        return None
+    weights = record.weights or metadata.list_live_inference()[record.version]
+    offers = {item.version: item for item in metadata.channels.list_offers()}
+    offer = offers.get(record.version, Offer(record.version, weights))
+    # An operator overrules the gate in force, and the coordinator does not.
+    approval = offer.approval if record.cause else approvals.build_approval(metadata)
+    return msgspec.structs.replace(offer, weights=weights, approval=approval)
 
 
 def build_record(
@@ -154,17 +200,14 @@ def _validate_versions(metadata: Metadata, record: ChannelRecord) -> None:
 
 def apply_record(state: LedgerState, record: ChannelRecord) -> None:
     """`is_valid_record` has accepted `record`."""
-    metadata, version = state.metadata, record.version
+    metadata, offer = state.metadata, find_offer(state.metadata, record)
     time_seconds = max(metadata.time_seconds, record.time_seconds)
     if record.action == "abort":
         _abort_release(metadata, time_seconds, record.cause)
-    elif version is not None:
-        scores = {item.version: item.scores for item in metadata.channels.list_offers()}
-        weights = record.weights or metadata.list_live_inference()[version]
-        offer = Offer(version, weights, scores.get(version, {}))
+    elif offer is not None:
         if record.stage:
             _add_stage(metadata, offer, record.stage, time_seconds)
-        elif version != metadata.inference_version:
+        elif offer.version != metadata.inference_version:
             set_stable_version(metadata, offer)
     if record.action == "unpin":  # Its evidence may be days old.
         metadata.channels.accepted = None
@@ -184,6 +227,26 @@ def describe_record(metadata: Metadata, record: ChannelRecord) -> str:
     return f"Version {version} was {change}" + (f": {record.cause}" if record.cause else "")
 
 
+def _convert_offers(metadata: Metadata) -> None:
+    """Format 4 did not store which gate accepted an offer, and its sums included unserved ones."""
+    channels = metadata.channels
+    if all(offer.approval for offer in channels.list_offers()):
+        return
+    if channels.accepted is not None:
+        channels.accepted_digest, channels.accepted = channels.accepted.weights.digest, None
+    if channels.release is not None:
+        approval = approvals.infer_approval(metadata, channels.release.offer)
+        _replace_offers(channels, approval=approval)
+    reset_accepted_changes(metadata.serving)
+
+
+def _replace_offers(channels: Channels, **changes: object) -> None:
+    if channels.accepted is not None:
+        channels.accepted = msgspec.structs.replace(channels.accepted, **changes)
+    if channels.release is not None:
+        channels.release.offer = msgspec.structs.replace(channels.release.offer, **changes)
+
+
 def _add_stage(metadata: Metadata, offer: Offer, stage: str, time_seconds: float) -> None:
     channels = metadata.channels
     if (release := channels.release) is None:
@@ -191,6 +254,7 @@ def _add_stage(metadata: Metadata, offer: Offer, stage: str, time_seconds: float
         tag = (channels.release_count - 1) % _MAX_RELEASE_TAG + 1
         trial = stage_trials.create_trial(metadata, stage)
         release = channels.release = Release(offer, tag, [], time_seconds, trial)
+    release.offer = msgspec.structs.replace(release.offer, approval=offer.approval)
     if channels.accepted is not None and channels.accepted.version <= offer.version:
         channels.accepted = None
     if stage not in release.stages:

@@ -10,7 +10,7 @@ from typing import Literal, NamedTuple
 from fedpace.detection.results import lacks_threshold
 from fedpace.ledger.records import ChannelRecord
 from fedpace.ledger.state import Metadata
-from fedpace.rollout import stage_trials
+from fedpace.rollout import approvals, stage_trials
 from fedpace.rollout.channels import is_promotion_manual
 from fedpace.rollout.state import Release, StageTrial
 
@@ -30,6 +30,11 @@ def review_release(metadata: Metadata, release: Release, now_seconds: float) -> 
     failed_limit = math.floor(settings.max_failure_share * release.device_count) + 1
     if len(release.failed_keys) >= min(max(failed_limit, _MIN_FAILED_COUNT), MAX_FAILED_COUNT):
         return Review("abort", f"{len(release.failed_keys):,} of its devices could not run it")
+    if approvals.lacks_hook_approval(metadata, release.offer):
+        return Review("abort", "the evaluation hook in force has not accepted it")
+    # The stage's own reports can stand in for the gate's.
+    if not trial.required_count and approvals.lacks_trial_approval(metadata, release.offer):
+        return Review("abort", "the gate in force has not accepted it")
     explanation = _explain_trial(trial)
     if trial.is_worse is None:
         return Review(None, explanation)
@@ -93,6 +98,8 @@ def _can_start_release(metadata: Metadata, now_seconds: float) -> bool:
     """The next version resembles an aborted one, and each abort changes every device's version."""
     accepted, abort = metadata.channels.accepted, metadata.channels.last_abort
     if accepted is None or lacks_threshold(metadata, accepted.weights):
+        return False
+    if not approvals.is_approved(metadata, accepted):
         return False
     return accepted.weights.digest != metadata.inference.digest and (
         abort is None or now_seconds >= abort.time_seconds + metadata.settings.rollout.stage_seconds

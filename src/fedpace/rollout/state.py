@@ -34,12 +34,30 @@ class Pin(msgspec.Struct, forbid_unknown_fields=True):
     time_seconds: float
 
 
+class Approval(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """The gate that was in force when it, or an operator, chose an offer."""
+
+    hook: str
+    is_gated: bool  # By probes or validators.
+    is_validated: bool
+
+
+class Regressions(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
+    """See `fedpace.serving.regressions`."""
+
+    loss_excess: float
+    median_ratio: float
+    groups: dict[str, tuple[float, float, float]]
+
+
 class Offer(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     """Inference weights that a channel serves or can serve. `scores` are the evaluation hook's."""
 
     version: int
     weights: StoredWeights
     scores: dict[str, float] = {}
+    approval: Approval | None = None  # From format 5 on.
+    regressions: Regressions | None = None  # From format 5 on, if the gate has accepted it.
 
 
 class StageEstimate(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -140,6 +158,8 @@ class Channels(msgspec.Struct, forbid_unknown_fields=True):
     # From format 5 on: the two versions of every abort, in order. Receipts need them for ever.
     copied_versions: list[int] = []
     withdrawals: list[Withdrawal] = []  # From format 5 on, in order.
+    # From format 5 on: of the last weights that the gate accepted, even if no channel took them.
+    accepted_digest: bytes = b""
 
     def list_offers(self) -> list[Offer]:
         offers = self.accepted, self.release.offer if self.release else None

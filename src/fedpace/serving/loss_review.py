@@ -10,7 +10,7 @@ import math
 
 from fedpace.ledger.records import Decision, DecisionReason, Evidence
 from fedpace.ledger.state import LedgerState, Metadata
-from fedpace.rollout.channels import is_staged
+from fedpace.rollout import channels
 from fedpace.serving import requests
 from fedpace.serving.departures import has_group_departed, is_batch_served, needs_contacts
 from fedpace.serving.estimates import compute_quantile
@@ -149,7 +149,7 @@ def _can_use_losses(metadata: Metadata) -> bool:
     return (
         metadata.serving.loss_level.count > 0
         and metadata.census.absence is None
-        and not is_staged(metadata)
+        and not channels.is_staged(metadata)
         and requests.has_default_policy(metadata)
         and requests.select_evidence(metadata) == Evidence.PROBES
         and not requests.needs_confirmation(metadata)
@@ -175,7 +175,7 @@ def _serve_candidate(metadata: Metadata, candidate: Candidate) -> None:
     append_decision(gate, decision)
     gate.trial_count, level.reference = gate.trial_count + 1, min(reference, level.mean)
     gate.baseline = get_baseline(metadata)
-    metadata.inference_version, metadata.inference = candidate.version, candidate.weights
+    channels.serve_candidate(metadata, candidate.version, candidate.weights, candidate.scores)
     gate.served_time_seconds = metadata.time_seconds
 
 

@@ -200,7 +200,8 @@ def apply_request(state: LedgerState, record: ValidationRequestRecord) -> bool:
 
 def apply_report(state: LedgerState, record: ValidationReportRecord) -> bool:
     metadata, gate = state.metadata, state.metadata.serving
-    if not requests.is_accepting_validation(metadata) or record.sample_count < 1:
+    is_off = metadata.settings.validation.mode == "off"
+    if is_off or (metadata.is_paused and is_format_4(metadata)) or record.sample_count < 1:
         return False
     invitation = gate.find_request(record.trial, record.device_id)
     if invitation is None or invitation.observation is not None:
@@ -220,7 +221,10 @@ def apply_report(state: LedgerState, record: ValidationReportRecord) -> bool:
         gate.trial.report_count += 1
         if record.metrics is not None:
             gate.trial.metrics[record.device_id] = record.sample_count, record.metrics
-    trials.review_trial_if_due(state, Evidence.VALIDATION)
+    if not metadata.is_paused:
+        trials.review_trial_if_due(state, Evidence.VALIDATION)
+    elif gate.trial is not None:  # A pause defers the decision to the next validator's check-in.
+        gate.trial.review_time_seconds = min(gate.trial.review_time_seconds, now_seconds)
     return True
 
 

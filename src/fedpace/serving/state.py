@@ -52,6 +52,7 @@ class TrialSummary(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     request_count: int
     overall: Estimate | None  # None: no device reported a loss.
     groups: dict[str, Estimate]  # By speed class and cohort.
+    report_count: int = 0  # From format 5 on, of a trial that ended without any estimate.
 
 
 class GateBase(StoredState):

@@ -22,8 +22,8 @@ class ProbeTrial(NamedTuple):
 class StepInputs(NamedTuple):
     is_validated: bool
     is_gated: bool
-    # The served weights, for a policy with a check of its own. None while a hook or the gate can
-    # change them during the step.
+    # The served weights, or later ones that only await their release. None while a hook or the
+    # gate can change them during the step.
     served: StoredWeights | None
     can_probe: bool = False
     probe_trial: ProbeTrial | None = None
@@ -47,6 +47,17 @@ def observe_served_weights(metadata: Metadata) -> None:
         channels.served_change = ServedChange(digest, metadata.version)
 
 
+def _get_accepted_weights(metadata: Metadata) -> StoredWeights:
+    """Return the newest weights that the gate has not withheld. A release delays no training."""
+    channels, newest = metadata.channels, metadata.versions[metadata.version].inference
+    if metadata.format_version < 5 or newest.digest == metadata.inference.digest:
+        return metadata.inference
+    if newest.digest == channels.accepted_digest:
+        return newest
+    offer = max(channels.list_offers(), key=lambda item: item.version, default=None)
+    return offer.weights if offer else metadata.inference
+
+
 def get_step_inputs(metadata: Metadata) -> StepInputs:
     gate, probe_trial = metadata.serving, None
     if (trial := gate.get_trial(Evidence.PROBES)) is not None:
@@ -66,7 +77,7 @@ def get_step_inputs(metadata: Metadata) -> StepInputs:
             metadata.inference.digest, -1
         )
     is_protected = is_gated or bool(metadata.settings.evaluation.hook)
-    served = None if is_protected else metadata.inference
+    served = None if is_protected else _get_accepted_weights(metadata)
     return StepInputs(
         gate.is_validated,
         is_gated,

@@ -10,10 +10,11 @@ from functools import partial
 from msgspec.structs import replace
 
 from fedpace.detection.review import defer_review, review_metrics
-from fedpace.ledger.records import Decision, DecisionReason, Evidence
+from fedpace.ledger.records import ChannelRecord, Decision, DecisionReason, Evidence
 from fedpace.ledger.settings import ValidationSettings
 from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.rollout import channels
+from fedpace.rollout.state import Regressions
 from fedpace.serving import budget, departures, groups, loss_review, requests
 from fedpace.serving.estimates import compute_quantile
 from fedpace.serving.fleet import FleetView, describe_fleet
@@ -21,6 +22,7 @@ from fedpace.serving.formats import is_format_4
 from fedpace.serving.history import MAX_SUMMARY_COUNT, REASONS_WITHOUT_RESULT, append_decision
 from fedpace.serving.loss_level import are_losses_serving, get_level, record_claimed_gain
 from fedpace.serving.probe_review import ProbeReviewer
+from fedpace.serving.regressions import copy_regressions, restore_regressions
 from fedpace.serving.review import Review, get_request_limits, record_loss_tail
 from fedpace.serving.sample import Coverage, do_slow_devices_agree
 from fedpace.serving.state import (
@@ -128,6 +130,7 @@ def review_trial_if_due(state: LedgerState, evidence: Evidence) -> None:
         _request_confirmation(metadata, trial, review)
         return
     decision = _end_trial(metadata, trial, review.reason, review)
+    stable_regressions = copy_regressions(gate)
     if trial.is_confirmation:
         _learn_from_confirmation(gate, decision, review)
         gate.next_evidence = requests.select_evidence(metadata)
@@ -141,6 +144,8 @@ def review_trial_if_due(state: LedgerState, evidence: Evidence) -> None:
         loss_review.trust_losses(metadata)
     if is_unserved:
         serve_candidate(metadata, trial.candidate)
+        if channels.is_staged(metadata) and not is_format_4(metadata):
+            restore_regressions(gate, stable_regressions)
         if gate.baseline is None:  # Otherwise the losses have served weights at a later level.
             loss_review.update_reference(gate.loss_level, trial)
     is_superseded = trial.candidate.version < metadata.inference_version
@@ -186,17 +191,33 @@ def cancel_trial(metadata: Metadata) -> None:
     gate.baseline, gate.queue, gate.trust_end_seconds = None, [], 0.0
 
 
-def restart_gate(metadata: Metadata) -> None:
-    """Also forget what trials have shown, because other weights are served without one."""
+def observe_channel_record(metadata: Metadata, record: ChannelRecord) -> None:
+    """`record` is about to pin, unpin, abort, or replace the stable version."""
+    gate, offer = metadata.serving, channels.find_offer(metadata, record)
+    if offer is None or offer.weights.digest == metadata.inference.digest:
+        regressions = None if is_format_4(metadata) else copy_regressions(gate)
+    else:
+        regressions = offer.regressions
+    restart_gate(metadata, regressions)
+
+
+def restart_gate(metadata: Metadata, regressions: Regressions | None = None) -> None:
+    """Also forget what trials have shown, because other weights are served without one.
+
+    With `regressions`, the weights stay or a trial has accepted them, so evidence of harm remains.
+    """
     cancel_trial(metadata)
     gate = metadata.serving
     gate.strictness = max(gate.strictness, INITIAL_STRICTNESS)
-    gate.slope_scale, gate.has_found_harm, gate.loss_excess = None, False, 0.0
-    gate.pooled_loss, gate.loss_level = None, LossLevel()
+    gate.slope_scale, gate.pooled_loss, gate.loss_level = None, None, LossLevel()
     gate.served_time_seconds, gate.update_count = metadata.time_seconds, 0
-    for history in gate.groups.values():
-        history.changes.clear()
-    groups.reset_accepted_changes(gate)
+    if regressions is None:
+        gate.has_found_harm, gate.loss_excess = False, 0.0
+        for history in gate.groups.values():
+            history.changes.clear()
+        groups.reset_accepted_changes(gate)
+    else:
+        restore_regressions(gate, regressions)
     budget.restart_age(gate)
     budget.restart_probes(gate)
 
@@ -288,7 +309,8 @@ def _end_trial(
         slope_count=round(slope.sample_size) if slope else 0,
         slope_score=_compute_score(slope.value, slope.standard_error) if slope else 0.0,
     )
-    summary = TrialSummary(decision, len(trial.invitations), overall, review.groups)
+    report_count = 0 if overall or slope or is_format_4(metadata) else trial.report_count
+    summary = TrialSummary(decision, len(trial.invitations), overall, review.groups, report_count)
     gate.summaries = [*gate.summaries[1 - MAX_SUMMARY_COUNT :], summary]
     append_decision(gate, decision)
     gate.trial = None
