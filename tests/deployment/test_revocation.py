@@ -22,6 +22,7 @@ from tests.support.raw_device import (
     create_payload,
 )
 from tests.support.traffic import call_admin, upload_constant
+from tests.support.waiting import wait_until
 
 
 def get_status(cluster, token, path="check-in/a"):
@@ -311,3 +312,44 @@ def test_node_without_a_quorum_does_not_confirm_that_a_device_is_revoked(start_c
     for name in ("node2", "node3"):
         cluster.kill_node(name)
     assert [send_request().status for send_request in requests] == [503] * 3
+
+
+class RevocationLostError(Exception):
+    """Distinguishes the expected failure from a failed assertion in the setup."""
+
+
+_NO_EVIDENCE = pytest.mark.xfail(
+    strict=True, raises=RevocationLostError, reason="only the lost ledger has the revocation"
+)
+
+
+@pytest.mark.timeout(300)
+@pytest.mark.parametrize(
+    "evidence", ["running nodes", "archive", pytest.param("none", marks=_NO_EVIDENCE)]
+)
+def test_recovery_keeps_another_operators_revocation(start_cluster, tmp_path, evidence):
+    (archive := tmp_path / "archive").mkdir()
+    settings = [*IMMEDIATE_PUBLICATION, "seal_bytes=1024", f"retention.archive_url={archive}"]
+    cluster = start_cluster(settings=settings)
+    token = cluster.connection.get_device_token("a")
+    run_fedpace("export", cluster.directory, tmp_path / "backup")
+    record = CredentialsRecord(minimum_generations={"device:a": 1})
+    call_admin(cluster.connection, lambda client: client.commit_record(record))
+    sequence = call_admin(cluster.connection, lambda client: client.get_metadata()).sequence
+
+    def upload_and_check_archive():
+        RawDevice(cluster.connection).publish_update(create_payload())
+        metadata = call_admin(cluster.connection, lambda client: client.get_metadata())
+        return metadata.archived_sequences.get("*", 0) >= sequence
+
+    if evidence == "archive":
+        wait_until(upload_and_check_archive)
+    if evidence != "running nodes":
+        cluster.stop_nodes()
+    options = ["--base-port", 0, "--next-version=100000", "--credentials-from", cluster.directory]
+    options += ["--keep-archive"] * (evidence == "archive")
+    run_fedpace("import", tmp_path / "backup", tmp_path / "new", *options)
+    with LocalCluster(tmp_path / "new") as restored:
+        if (status := get_status(restored, token)) != 401:
+            raise RevocationLostError(f"status={status}, expected 401")
+        assert get_status(restored, restored.connection.get_device_token("a")) == 200

@@ -10,6 +10,7 @@ from fedpace.history.export_contents import check_export
 from fedpace.history.reader import HistorySource, capture_history
 from fedpace.ledger.settings import RetentionSettings
 from tests.extents.test_erasure import erase_through, publish_at_age
+from tests.support.waiting import wait_until_async
 
 
 async def open_pruned_source(cluster, trigger_extent, later_seal_count=0):
@@ -103,3 +104,26 @@ async def test_export_lists_the_erasure_steps_of_pruned_seals(start_maintained, 
     records = [json.loads(line)["record"] for line in lines]
     steps = [item for item in records if item["type"] in ("erase", "archive_erasure")]
     assert [(item["type"], item["sequence"]) for item in steps] == expected
+
+
+async def test_export_that_is_always_overtaken_keeps_the_last_seal(start_maintained, tmp_path):
+    cluster, _, _ = await create_history(start_maintained)
+    source = add_current_history(cluster, await open_pruned_source(cluster, None))
+    await cluster.set_retention(RetentionSettings(prune_after_versions=3))
+
+    async def read_extents(extents):
+        """Reading a sealed payload takes as long as retention keeps it."""
+        replica = cluster.get_replica()
+        if payloads := [item for item in extents if item.file_name.startswith("payload")]:
+            sequence = replica.state.sequence
+            for _ in range(5):
+                await cluster.publish_version()
+                await cluster.seal_history()
+            await cluster.wait_for_copies(payloads, [])
+            await wait_until_async(lambda: cluster.metadata.pruned_sequence > sequence)
+        return await cluster.stores["node1"].read_extents(extents)
+
+    report = await write_export(source._replace(read_extents=read_extents), tmp_path / "export")
+    assert report.losses[0].startswith(f"the export starts only at version={report.version}")
+    export = open_export(tmp_path / "export")
+    await check_export(export, await export.read_final_state(), allow_missing=False)

@@ -382,3 +382,25 @@ def test_upgrade_keeps_a_skipped_outage_and_returns_to_the_true_month():
     ledger.offset_days = 0
     ledger.advance_time(5)
     assert ledger.list_expired(upload_time) == [False]
+
+
+class UsageOverstatedError(Exception):
+    """Distinguishes the expected failure from a failed assertion in the setup."""
+
+
+@pytest.mark.timeout(60)
+@pytest.mark.xfail(
+    strict=True, raises=UsageOverstatedError, reason="a device's row has one sum of earlier months"
+)
+def test_clock_that_returns_to_the_second_of_three_months_counts_only_that_one():
+    (ledger := Ledger()).upload_update()  # In March.
+    ledger.advance_time(22)
+    ledger.upload_update()  # In April.
+    ledger.step_clock(40)
+    ledger.advance_time(0.1)
+    ledger.upload_update()
+    ledger.step_clock(-40)
+    job_count = ledger.count_monthly_jobs()
+    assert job_count >= 2
+    if job_count > 2:
+        raise UsageOverstatedError(f"job_count={job_count}, expected 2")

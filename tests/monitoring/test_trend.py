@@ -370,3 +370,19 @@ def test_losses_of_a_replaced_hook_are_no_baseline():
     )
     publish_and_evaluate(driver, [100.0 - index for index in range(50)])
     assert assess_quality(driver.state)[0].trend == "improving"
+
+
+class StallUnreportedError(Exception):
+    """Distinguishes the expected failure from a failed assertion in the setup."""
+
+
+@pytest.mark.timeout(60)
+@pytest.mark.xfail(
+    strict=True, raises=StallUnreportedError, reason="a model at its optimum sends the same reports"
+)
+def test_model_whose_updates_are_only_noise_is_a_problem():
+    """`test_only_a_model_that_does_not_learn_is_a_problem` needs no problem for these reports."""
+    quality, problems = assess_quality(train_fleet(lambda _: 0.1).state, Movement.IRREGULAR)
+    assert quality.trend in ("flat", "stalled")
+    if not problems:
+        raise StallUnreportedError(quality.explanation)

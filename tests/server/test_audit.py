@@ -5,6 +5,7 @@ import shutil
 from functools import partial
 
 import msgspec
+import pytest
 
 from fedpace.client.admin import AdminClient
 from fedpace.client.rollout import change_device_labels
@@ -130,3 +131,18 @@ def test_personal_token_beside_the_root_key_stays_until_it_is_revoked(start_clus
         entry for entry in run_json("audit", directory) if "loads were" in entry["description"]
     ]
     assert [entry["actor"] for entry in entries] == ["administrator:default", "administrator:alice"]
+
+
+class EntryMissingError(Exception):
+    """Distinguishes the expected failure from a failed assertion in the setup."""
+
+
+@pytest.mark.timeout(120)
+@pytest.mark.xfail(
+    strict=True, raises=EntryMissingError, reason="a token is derived from root.key, without a node"
+)
+def test_issued_token_has_an_entry(start_cluster):
+    cluster = start_cluster()
+    run_fedpace("token", cluster.directory, "alice", "--role", "administrator")
+    if not any("alice" in description for _, description in list_entries(cluster.directory)):
+        raise EntryMissingError("no entry names the token")

@@ -14,9 +14,9 @@ from fedpace.deployment.credentials import (
     merge_token_states,
 )
 from fedpace.deployment.installation import create_installation
+from fedpace.deployment.later_revocations import read_later_revocations, read_running_metadata
 from fedpace.deployment.layout import Layout
-from fedpace.deployment.sources import create_admin_client
-from fedpace.errors import CorruptionError, FedpaceError, InputError, InvariantError
+from fedpace.errors import CorruptionError, InputError, InvariantError
 from fedpace.history.export import FILES_DIRECTORY_NAME, open_export
 from fedpace.history.export_contents import (
     check_current_models,
@@ -82,7 +82,10 @@ def import_installation(
     _check_next_version(state, next_version, keep_version)
     if keep_version and credentials_from is not None:
         _check_serving_change(state, load_connection(credentials_from).admin_directory)
-        asyncio.run(_check_running_source(state, load_connection(credentials_from)))
+    old = None if credentials_from is None else load_connection(credentials_from)
+    running = None if old is None else asyncio.run(read_running_metadata(old))
+    if keep_version and running is not None:
+        _check_running_source(state, running)
     if len(state.members) > 1 and layout.node_count is None and not layout.hosts:
         raise InputError(
             f"the export is from a cluster of {len(state.members)} nodes; pass --hosts, "
@@ -92,7 +95,11 @@ def import_installation(
     has_policy_state, missing_extents, start_seal = asyncio.run(
         check_export(source, state, allow_missing=allow_missing)
     )
-    records, notices, replay_start = list(source.history.records), [], None
+    records, notices, replay_start = list(source.history.records), list[str](), None
+    reads_archive = keep_archive and not keep_version and credentials_from is not None
+    later_revocations = asyncio.run(
+        read_later_revocations(state.metadata, running, notices.append, reads_archive=reads_archive)
+    )
     if hook := state.settings.evaluation.hook:
         notices.append(f"Once started, the voters will import and run evaluation.hook={hook!r}.")
     if state.pin is not None:
@@ -179,7 +186,7 @@ def import_installation(
             issuer.save_state(CredentialsRecord(minimum_generations=revocations))
             append_record(CredentialsRecord(event_time_seconds=import_time))
         else:
-            exported = merge_token_states([state.metadata])
+            exported = merge_token_states([state.metadata, later_revocations])
             conflicts = merge_token_states(
                 [
                     build_conflict_revocation(exported, issuer.state),
@@ -189,6 +196,7 @@ def import_installation(
             if conflicts != CredentialsRecord():
                 issuer.save_state(conflicts)
                 notices.append(describe_conflicts(conflicts))
+            issuer.save_state(later_revocations)
             links = get_logged_links(state.metadata)
             if removal := build_link_record(state.metadata, links, is_linked=False):
                 append_record(msgspec.structs.replace(removal, event_time_seconds=import_time))
@@ -356,18 +364,11 @@ def _check_serving_change(state: LedgerState, admin_directory: Path) -> None:
         )
 
 
-async def _check_running_source(state: LedgerState, old: Connection) -> None:
-    """Raise if the old installation still runs, and has changed since the export.
+def _check_running_source(state: LedgerState, current: Metadata) -> None:
+    """Raise if the old installation, which still runs, has changed since the export.
 
     If it does not answer, the devices' positions reveal such a change to the new one.
     """
-    if not old.is_any_node_listening():
-        return
-    try:
-        async with create_admin_client(old) as client:
-            current = await client.get_metadata()
-    except FedpaceError:
-        return
     exported = state.metadata
     if current.installation_id == exported.installation_id and (
         current.version > exported.version

@@ -101,7 +101,17 @@ async def write_export(
             shutil.rmtree(directory / FILES_DIRECTORY_NAME)
             raise
 
-    return await source.retry_after_pruning(write_source)
+    try:
+        return await source.retry_after_pruning(write_source)
+    except HistoryPrunedError as error:
+        if source.read_current_history is None:
+            raise
+        # The last seal stays the longest, and is the least that an import needs.
+        source = source._replace(history=await source.read_current_history())
+        seal = source.history.seals[-1]
+        report = await write_source(source.skip_to_sequence(seal.sequence))
+        report.losses.append(f"the export starts only at version={seal.version}, since {error}")
+        return report
 
 
 async def _write_files(
