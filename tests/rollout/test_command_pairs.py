@@ -16,7 +16,7 @@ from fedpace.ledger import records
 from fedpace.ledger.devices import compute_device_key
 from fedpace.ledger.snapshot import are_states_equal
 from fedpace.rollout.membership import find_release
-from tests.ledger.test_random_histories import replay_history
+from tests.ledger.test_random_histories import discard_old_versions, replay_history
 from tests.support.operated_fleet import DEVICE_IDS, OperatedFleet
 
 IS_EXHAUSTIVE = bool(os.environ.get("FEDPACE_ALL_PAIRS"))
@@ -179,4 +179,5 @@ async def test_pair_serves_no_worse_model_and_stalls_nothing(scenario, first, se
     assert fleet.run_until(lambda: fleet.compute_loss(fleet.state.inference) < 0.3, 300)
 
     if IS_EXHAUSTIVE or first == second:
+        discard_old_versions(fleet.state)
         assert are_states_equal(await replay_history(fleet, fleet.valid_records), fleet.state)
