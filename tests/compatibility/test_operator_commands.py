@@ -1,10 +1,13 @@
 """This release's commands and retention, after those of an earlier release."""
 
+import msgspec
 import pytest
 
 from fedpace.deployment.launcher import LocalCluster
+from fedpace.server.api.metadata_documents import build_metadata_document
 from fedpace.server.publication.upgrader import MAX_FORMAT_VARIABLE
 from tests.support.ports import reserve_base_port
+from tests.support.random_history import RandomHistory
 from tests.support.raw_device import get_admin_json
 from tests.support.traffic import (
     FAST_SETTINGS,
@@ -14,6 +17,12 @@ from tests.support.traffic import (
     upload_constant,
 )
 from tests.support.waiting import wait_until
+
+_DECODE_METADATA = """
+import msgspec, pathlib, sys
+from fedpace.ledger.state import Metadata
+print(len(msgspec.json.Decoder(Metadata).decode_lines(pathlib.Path(sys.argv[1]).read_bytes())))
+"""
 
 
 @pytest.mark.parametrize(
@@ -80,3 +89,18 @@ def test_status_from_a_node_of_an_earlier_release_names_the_pending_upgrade(old_
         assert [item["code"] for item in run_json("status", tmp_path)["problems"]] == [
             "upgrade_pending"
         ]
+
+
+@pytest.mark.parametrize("old_release", [4], indirect=True)
+def test_commands_of_release_0_4_0_decode_the_metadata_of_random_histories(old_release, tmp_path):
+    documents = []
+    for seed in range(4):
+        history = RandomHistory(seed)
+        for _ in range(5):
+            history.run_history(len(history.log) + 300)
+            document = build_metadata_document(
+                history.state, is_monitor=False, max_format_version=4
+            )
+            documents.append(msgspec.json.encode(document))
+    (path := tmp_path / "metadata.jsonl").write_bytes(b"\n".join(documents))
+    assert old_release.run_python("-c", _DECODE_METADATA, path).strip() == str(len(documents))

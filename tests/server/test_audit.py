@@ -3,14 +3,18 @@
 import asyncio
 import shutil
 from functools import partial
+from unittest.mock import AsyncMock
 
 import msgspec
 import pytest
+from typer.testing import CliRunner
 
+from fedpace.cli.main import create_app
 from fedpace.client.admin import AdminClient
 from fedpace.client.rollout import change_device_labels
 from fedpace.deployment.connection import load_connection
 from fedpace.deployment.sources import create_admin_client
+from fedpace.errors import UnavailableError
 from fedpace.ledger.records import Attribution, CredentialsRecord, PauseRecord
 from tests.support.installations import run_fedpace
 from tests.support.raw_device import send_request
@@ -131,6 +135,15 @@ def test_personal_token_beside_the_root_key_stays_until_it_is_revoked(start_clus
         entry for entry in run_json("audit", directory) if "loads were" in entry["description"]
     ]
     assert [entry["actor"] for entry in entries] == ["administrator:default", "administrator:alice"]
+
+
+@pytest.mark.parametrize("command", ["revoke DIR meter --yes", "jobs configure DIR epoch_count=2"])
+def test_command_succeeds_although_a_later_read_fails(start_cluster, monkeypatch, command):
+    directory = start_cluster().directory
+    for name in ("get_device_report", "get_status"):
+        monkeypatch.setattr(AdminClient, name, AsyncMock(side_effect=UnavailableError("no quorum")))
+    result = CliRunner().invoke(create_app(), command.replace("DIR", str(directory)).split())
+    assert (result.exit_code, "the change took effect" in result.stderr) == (0, True)
 
 
 class EntryMissingError(Exception):

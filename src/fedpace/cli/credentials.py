@@ -15,7 +15,7 @@ from fedpace.cli.options import (
     split_list,
     validate_output_path,
 )
-from fedpace.cli.output import print_warning
+from fedpace.cli.output import print_warning, warn_if_unreadable
 from fedpace.errors import InputError
 from fedpace.protocol.tokens import Role, derive_role_key
 
@@ -113,9 +113,13 @@ def revoke_credentials(
     asyncio.run(revoke_tokens(connection, role, names))
     typer.echo(f"Revoked the tokens of {described}. `fedpace token` now issues new ones.")
     _print_changed_models(connection)
-    if role is Role.DEVICE and (
-        unknown_ids := asyncio.run(find_unknown_devices(connection, names[:_CHECKED_DEVICE_COUNT]))
-    ):
+    unknown_ids = []
+    if role is Role.DEVICE:
+        with warn_if_unreadable():
+            unknown_ids = asyncio.run(
+                find_unknown_devices(connection, names[:_CHECKED_DEVICE_COUNT])
+            )
+    if unknown_ids:
         print_warning(
             f"no update was ever acknowledged from {', '.join(map(repr, unknown_ids))}; "
             "check the spelling and the letter case, or the intended device's token is still valid"
