@@ -77,13 +77,19 @@ def test_version_after_an_outage_does_not_delay_the_erasure_of_earlier_ones(
 
 def test_recovery_seals_the_exported_versions_apart_from_its_own(start_cluster, tmp_path):
     cluster = start_cluster(settings=_SETTINGS)
+
+    def list_sealed_versions(connection):
+        source = call_admin(connection, lambda client: client.open_history())
+        return [seal.version for seal in source.history.seals]
+
+    RawDevice(cluster.connection).publish_update(create_payload())
+    wait_until(lambda: list_sealed_versions(cluster.connection)[1:])  # A process seals at once.
     RawDevice(cluster.connection).publish_update(create_payload())
     run_fedpace("export", cluster.directory, tmp_path / "backup")
     run_fedpace(
         "import", tmp_path / "backup", tmp_path / "new", "--base-port", 0, "--next-version=9"
     )
     with LocalCluster(tmp_path / "new") as restored:
-        seals = call_admin(restored.connection, lambda client: client.open_history()).history.seals
-        assert [seal.version for seal in seals if seal.version != 1][:2] == [0, 9]
+        assert list_sealed_versions(restored.connection)[2:4] == [2, 9]
         RawDevice(restored.connection).publish_update(create_payload())
         assert "versions 0 to 10" in run_fedpace("verify", restored.directory).stdout
