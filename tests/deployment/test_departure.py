@@ -2,15 +2,16 @@
 
 import asyncio
 from collections import Counter
+from contextlib import nullcontext
 from types import SimpleNamespace
 from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from fedpace.deployment import departure
+from fedpace.deployment import departure, membership
 from fedpace.errors import UnavailableError
 from fedpace.ledger.absences import apply_absence
-from fedpace.ledger.records import AbsenceRecord
+from fedpace.ledger.records import AbsenceRecord, Member
 from fedpace.server.redundancy.absence_tracker import AbsenceTracker
 from tests.support.waiting import wait_until_async
 
@@ -83,7 +84,7 @@ async def test_publisher_ends_a_departure_that_no_command_renews(
     ledger, is_renewed, repairing_names, lost_names, is_ended
 ):
     monitor = Mock(
-        is_reachable=lambda name: name not in lost_names,
+        can_hold_copies=lambda name: name not in lost_names,
         has_all_copies=lambda name: name not in repairing_names + lost_names,
     )
     tracker, record = AbsenceTracker(ledger, monitor), AbsenceRecord("d", 0, "leaving")
@@ -93,3 +94,16 @@ async def test_publisher_ends_a_departure_that_no_command_renews(
         if is_renewed:
             await ledger.commit_record(record)
     assert ledger.metadata.absences == ({} if is_ended else {"d": "leaving"})
+
+
+async def test_removal_has_the_other_nodes_read_their_copies_first(ledger, monkeypatch):
+    scans = []
+
+    async def wait_for_other_copies(_connection, _name, _timeout_seconds, scan_scope):
+        scans.append((scan_scope, dict(ledger.metadata.absences)))
+
+    ledger.metadata.members["d"], ledger.metadata.format_version = Member("d", "", 1, 2), 4
+    monkeypatch.setattr(membership, "wait_for_other_copies", wait_for_other_copies)
+    monkeypatch.setattr(membership, "create_admin_client", lambda _: nullcontext(ledger))
+    await membership._move_roles(None, "d", 60, moves_copies=True)
+    assert scans == [("all", {}), ("unverified", {"d": "leaving"})]

@@ -6,7 +6,7 @@ import os
 
 import pytest
 
-from fedpace.errors import UnavailableError
+from fedpace.errors import CorruptionError, UnavailableError
 from fedpace.extents.checksum import compute_checksum
 from fedpace.extents.local import LocalFiles
 from fedpace.extents.placement import Placement
@@ -18,6 +18,7 @@ from fedpace.maintenance.copy_counts import count_copies
 from fedpace.maintenance.surplus import SurplusCollector
 from fedpace.server.publication import sealer
 from fedpace.server.replica.heartbeats import HeartbeatMonitor
+from fedpace.server.replica.replica import Replica
 from tests.ledger.test_failure_domains import create_members
 from tests.support.waiting import wait_until_async
 
@@ -236,3 +237,23 @@ def test_padding_between_intact_holes_is_a_stored_range(tmp_path):
     zeros = [Extent(name, index << 16, length, checksum, ()) for index in range(2)]
     assert files.find_damaged_extents(zeros) == {}
     assert files.list_stored_ranges(Span(name, 0, 3 << 16, ())) == [(0, 3 << 16)]
+
+
+async def test_starting_node_reports_no_corruption_of_data_that_it_cannot_find(start_stores):
+    """It knows neither the archive nor the members that were added after its `node.toml`."""
+    store = (await start_stores(3))["node1"]
+    extent = Extent("payload-node2-1-0-00000001", 0, 8, 1, ("node1", "node2", "node3"))
+    with pytest.raises(CorruptionError):
+        await store._verify_own_copy(extent)
+    Replica("node1", None, store, None, is_embedded=False)
+    with pytest.raises(UnavailableError, match="is starting"):
+        await store._verify_own_copy(extent)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a read verifies a hole")
+def test_written_zeros_are_a_stored_range_on_a_compressing_file_system(tmp_path):
+    files, name, data = LocalFiles(tmp_path), "model-node1-1-0-00000001", bytes(1 << 16)
+    files.write_extents({Extent(name, 0, len(data), compute_checksum(data), ()): data})
+    for size in (0, len(data)):  # Such a file system stores zeros as a hole.
+        os.truncate(tmp_path / name, size)
+    assert files.list_stored_ranges(Span(name, 0, len(data), ())) == [(0, len(data))]

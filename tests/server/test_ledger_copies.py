@@ -3,14 +3,15 @@
 import asyncio
 import contextlib
 from types import SimpleNamespace
-from unittest.mock import Mock, create_autospec
+from unittest.mock import AsyncMock, Mock, create_autospec
 
 import pytest
 
 from fedpace.errors import UnavailableError
 from fedpace.extents.placement import Placement
-from fedpace.ledger.records import Member
+from fedpace.ledger.records import Member, PauseRecord
 from fedpace.log.etcd.log import EtcdLog
+from fedpace.server.audit import AuditLog
 from fedpace.server.replica.replica import Replica
 
 
@@ -25,7 +26,7 @@ async def open_replica(domains, format_version):
     log = create_autospec(EtcdLog, instance=True)
     replica = Replica("n0", log, store, Mock(), is_embedded=False)
     metadata = SimpleNamespace(members=members, format_version=format_version)
-    replica.state = SimpleNamespace(metadata=metadata, sequence=1)
+    replica.state = SimpleNamespace(metadata=metadata, sequence=1, format_version=format_version)
     task = asyncio.create_task(replica.ledger_copies.run())
     try:
         yield replica
@@ -52,3 +53,11 @@ async def test_three_domains_with_fixed_voters_wait_only_while_it_works(is_silen
         assert replica.log.wait_for_voter.await_count == 1
         replica.state.sequence, replica.log.wait_for_voter.side_effect = 2, fail_request
         await replica.confirm_applied_records()
+
+
+async def test_command_waits_for_the_second_domain_but_succeeds_without_it():
+    async with open_replica("aabb", format_version=3) as replica:
+        replica.commit_record = AsyncMock(return_value=True)
+        replica.log.wait_for_voter.side_effect = UnavailableError("it is down")
+        assert await AuditLog(replica).commit_change("admin", PauseRecord(0, True))
+        assert replica.log.wait_for_voter.await_count == 1

@@ -8,6 +8,7 @@ import pytest
 from fedpace.errors import UnavailableError
 from fedpace.ledger.records import Member
 from fedpace.ledger.settings import Settings
+from fedpace.log.etcd.gate_messages import SupervisorStatus
 from fedpace.log.etcd.roster import VoterState, create_roster
 from fedpace.server.redundancy import voter_manager
 from fedpace.server.redundancy.voter_planner import Observation
@@ -88,3 +89,16 @@ async def test_first_voter_that_does_not_serve_blocks_no_change():
     manager._monitor.has_answered = lambda name: name != "a"
     await manager._make_next_change()
     assert [call[0] for call in supervisor.changes.method_calls] == ["remove_voter"]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a join's progress is not observed")
+async def test_join_that_a_slow_link_prolongs_is_not_restarted():
+    """c enters the roster before it copies etcd's database, and is still joining after 60 s."""
+    manager, supervisor = create_manager("abc", {"a": "bc", "b": "ac"})
+    manager._observations["c"] = Observation(answering_seconds=100)
+    supervisor.client.is_joining.side_effect = lambda node: node.name == "c"
+    supervisor.client.read_status.return_value = SupervisorStatus("joining", "", "nonce")
+    for _ in range(60):
+        manager._observations["c"] = manager._observe_node("c", True, 1.0)
+    await manager._make_next_change()
+    supervisor.changes.remove_voter.assert_not_called()

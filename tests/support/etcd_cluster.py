@@ -174,9 +174,9 @@ class EtcdCluster:
         await asyncio.to_thread(self.processes[name].join, TIMEOUT_SECONDS)
         return self.processes[name].exitcode
 
-    async def crash_at_failpoint(self, name: str, failpoint: str) -> None:
+    async def crash_at_failpoint(self, name: str, failpoint: str, **environment: str) -> None:
         """Start the node, and wait until it has killed itself."""
-        self.start_nodes(name, FEDPACE_FAILPOINT=failpoint)
+        self.start_nodes(name, FEDPACE_FAILPOINT=failpoint, **environment)
         assert await self.wait_for_exit(name) == -signal.SIGKILL
         self.kill_nodes(name)
 

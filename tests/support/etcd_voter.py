@@ -41,6 +41,8 @@ def run_voter(
         supervisor._START_TIMEOUT_SECONDS = float(environment["TEST_START_TIMEOUT_SECONDS"])
     if "TEST_NO_SNAPSHOT_GUARD" in environment:  # As on a system without directory notifications.
         member.SnapshotGuard.enable = lambda *_: None
+    if "TEST_NO_CERTIFICATE" in environment:  # As in the reports of release 0.3.0.
+        member.LocalMember.read_certificate = lambda _: b""
     if "TEST_FULL_DISK" in environment:
         usage = shutil.disk_usage(directory)._replace(free=0)
         shutil.disk_usage = lambda _: usage

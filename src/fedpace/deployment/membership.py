@@ -151,7 +151,8 @@ async def _move_roles(
 
     async def wait_for_move() -> None:
         if moves_copies:
-            await wait_for_other_copies(connection, name, max(deadline - time.monotonic(), 0))
+            remaining_seconds = max(deadline - time.monotonic(), 0)
+            await wait_for_other_copies(connection, name, remaining_seconds, "unverified")
         while (member := (await client.get_metadata()).members.get(name)) and member.is_voter:
             if time.monotonic() > deadline:
                 raise UnavailableError(
@@ -160,6 +161,8 @@ async def _move_roles(
                 )
             await asyncio.sleep(_POLL_INTERVAL_SECONDS)
 
+    if moves_copies:  # The node may have the only intact copy of an extent that no scrub has read.
+        await wait_for_other_copies(connection, name, timeout_seconds, "all")
     async with create_admin_client(connection) as client:
         metadata = await client.get_metadata()
         member = metadata.members.get(name)

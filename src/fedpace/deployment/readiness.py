@@ -148,11 +148,11 @@ async def wait_for_redundancy(
 
 
 async def wait_for_other_copies(
-    connection: Connection, ignored_name: str, timeout_seconds: float
+    connection: Connection, ignored_name: str, timeout_seconds: float, scan_scope: ScanScope
 ) -> None:
     """Return once every member but `ignored_name` has its copies under the current placement."""
     check = _RedundancyCheck(
-        connection, ignored_name, allows_lost_data=False, scan_scope="unverified"
+        connection, ignored_name, allows_lost_data=False, scan_scope=scan_scope
     )
     await _wait_for_check(check, timeout_seconds, lambda _: None)
 

@@ -12,7 +12,7 @@ from pathlib import Path
 
 import msgspec
 
-from fedpace.errors import FedpaceError, UnavailableError
+from fedpace.errors import CorruptionError, FedpaceError, UnavailableError
 from fedpace.extents.allocation import FileAllocator
 from fedpace.extents.config import StorageConfig
 from fedpace.extents.copy_locations import CopyLocations
@@ -55,6 +55,8 @@ class ExtentStore:
         self.unarchived_extent_count = 0
         # Files in which a walk found a loss. Walks retry them, so a failed read queues no repair.
         self.lost_file_names: set[str] = set()
+        # False until a starting node has caught up, and so knows every member and archive.
+        self.are_sources_known = True
         self.locations = CopyLocations(
             node_name, Placement(members), disk, RemoteDisks(peer_client)
         )
@@ -72,7 +74,7 @@ class ExtentStore:
                 disk,
                 read_local=self._read_copy,
                 read_any_copy=self.read,
-                verify_copy=self.repairer.verify_copy,
+                verify_copy=self._verify_own_copy,
                 list_unconfirmed=self._list_own_unconfirmed,
                 archives=self.locations.archives,
             )
@@ -167,6 +169,16 @@ class ExtentStore:
 
         await asyncio.gather(*map(verify_holder, locations.placement.members))
         return verified
+
+    async def _verify_own_copy(self, extent: Extent) -> None:
+        try:
+            await self.repairer.verify_copy(extent)
+        except CorruptionError as error:
+            if self.are_sources_known:
+                raise
+            raise UnavailableError(
+                f"node={self.locations.node_name} is starting, and finds no copy to repair from"
+            ) from error
 
     async def list_unconfirmed(self, node_name: str, extents: list[Extent]) -> list[Extent]:
         """Return the extents that another node does not confirm as a holder, by reading them."""

@@ -4,6 +4,7 @@ A thread takes the samples, so a busy event loop does not count. The load follow
 and the publisher's role, and moving a role would only move that delay to another node.
 """
 
+import errno
 import os
 import random
 import statistics
@@ -22,6 +23,7 @@ _SAMPLE_COUNT = 5
 _NORMAL_INTERVAL_RANGE, _FAST_INTERVAL_RANGE = (0.4, 1.2), (0.02, 0.3)
 # A sample that has not ended after this long counts alone, since no other can follow it.
 _HUNG_SECONDS = 1.0
+_HUNG_WRITE_SECONDS = 10.0
 _BLOCK = bytes(4096)
 
 
@@ -31,6 +33,14 @@ class DelayProbe:
         self._directory, self._call_dependency = directory, call_dependency
         self._samples = deque([0.0] * _SAMPLE_COUNT, _SAMPLE_COUNT)
         self._due_time: float | None = None
+        self._has_failed_write = False
+        self._write_start_time: float | None = None
+
+    def can_write(self) -> bool:
+        """Return False if the last write hangs, or has failed although the disk had space."""
+        start_time = self._write_start_time
+        is_hung = start_time is not None and time.monotonic() - start_time > _HUNG_WRITE_SECONDS
+        return not (self._has_failed_write or is_hung)
 
     def get_typical_seconds(self) -> float:
         """Return the median of the recent samples, which ignores a single pause."""
@@ -67,12 +77,19 @@ class DelayProbe:
                 self._due_time = time.monotonic() + (wait_seconds := random.uniform(*interval))
                 if is_stopped.wait(wait_seconds):
                     return
-                # The writers of real data report a full or failed disk.
-                with suppress(OSError):
+                self._write_start_time = time.monotonic()
+                try:
                     if descriptor is None:
                         file = stack.enter_context(tempfile.TemporaryFile(dir=self._directory))
                         descriptor = file.fileno()
                     os.pwrite(descriptor, _BLOCK, 0)
                     os.fsync(descriptor)
+                    self._has_failed_write = False
+                except OSError as error:  # The writers of real data report a full or failed disk.
+                    self._has_failed_write = error.errno not in (errno.ENOSPC, errno.EDQUOT)
+                    descriptor = None  # It may stay unusable after the disk's repair.
+                    with suppress(OSError):
+                        stack.close()
+                self._write_start_time = None
                 self._call_dependency()
                 self._samples.append(self._get_pending_seconds())

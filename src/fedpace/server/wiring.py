@@ -174,7 +174,7 @@ def start_services(
         group.create_task(
             replica.delegation.run(partial(setattr, front_end.reader.shared, "is_leader_distant"))
         )
-        leadership.slowness = slowness.state
+        leadership.slowness, monitor.check_own_disk = slowness.state, slowness.can_write
         broadcast.is_slow = lambda: leadership.slowness.is_slow
         group.create_task(slowness.run())
     group.create_task(backpressure.run(front_end.reader.shared))

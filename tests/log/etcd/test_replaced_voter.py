@@ -4,6 +4,8 @@ import asyncio
 import contextlib
 import signal
 
+import pytest
+
 from fedpace.log.etcd import membership
 from fedpace.log.etcd.gateway import Gateway, get_peer_url
 from fedpace.log.etcd.log import EtcdLog
@@ -25,6 +27,17 @@ def replace_paused_node(cluster: EtcdCluster, name: str) -> None:
 
 
 async def test_old_machine_forms_no_quorum_with_an_old_disk(cluster: EtcdCluster):
+    await check_no_second_quorum(cluster, _OBSERVATION_SECONDS)
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the cold start is not isolated")
+async def test_old_machine_forms_no_quorum_beside_a_voter_of_release_0_3_0(cluster: EtcdCluster):
+    await check_no_second_quorum(cluster, 60, TEST_NO_CERTIFICATE="1")
+
+
+async def check_no_second_quorum(
+    cluster: EtcdCluster, observation_seconds: float, **first_member_environment: str
+) -> None:
     old_voter = cluster.voters["node3"]
     cluster.save_running_disk("node2")
     # The pause stands for a partition. The records exceed the sockets' buffers, so that the old
@@ -38,7 +51,7 @@ async def test_old_machine_forms_no_quorum_with_an_old_disk(cluster: EtcdCluster
     cluster.kill_nodes("node1", "node2")
     cluster.restore_disk("node2")
     cluster.start_nodes("node2", "node3")
-    await cluster.crash_at_failpoint("node1", "gate.after_second_start")
+    await cluster.crash_at_failpoint("node1", "gate.after_second_start", **first_member_environment)
 
     async def has_old_member() -> bool:
         members = await membership.list_members(gateway, cluster.voters["node2"])
@@ -54,7 +67,7 @@ async def test_old_machine_forms_no_quorum_with_an_old_disk(cluster: EtcdCluster
         cluster.signal_nodes(signal.SIGCONT, "old_machine")
         sequence = None
         with contextlib.suppress(TimeoutError):
-            async with asyncio.timeout(_OBSERVATION_SECONDS):
+            async with asyncio.timeout(observation_seconds):
                 sequence = await poll_until(lambda: stale_log.append_record(b"second cluster"))
     assert sequence is None, f"sequence={sequence} was reused, of {max(cluster.acknowledged)}"
     cluster.kill_nodes("old_machine")

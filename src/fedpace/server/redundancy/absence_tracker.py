@@ -75,7 +75,7 @@ class AbsenceTracker:
         self._unreachable_seconds = {
             key: self._unreachable_seconds.get(key, 0.0) + elapsed_seconds
             for key in keys
-            if not self._monitor.is_reachable(key[0])
+            if not self._monitor.can_hold_copies(key[0])
         }
         settings = metadata.settings.repair
         for name, incarnation in keys:
@@ -85,7 +85,7 @@ class AbsenceTracker:
                 if reason == "stopped"
                 else settings.rebuild_after_seconds
             )
-            if reason == "unreachable" and self._monitor.has_answered(name):
+            if reason == "unreachable" and self._is_working(name):
                 if await self._commit_as_publisher(AbsenceRecord(name, incarnation, None)):
                     _logger.info("node is back", name=name)
             elif (
@@ -95,6 +95,9 @@ class AbsenceTracker:
                 and await self._commit_as_publisher(AbsenceRecord(name, incarnation, "unreachable"))
             ):
                 _logger.warning("rebuilding the copies of an unreachable node", name=name)
+
+    def _is_working(self, name: str) -> bool:
+        return self._monitor.has_answered(name) and self._monitor.can_hold_copies(name)
 
     async def _track_departures(self, elapsed_seconds: float) -> None:
         """A leaving node takes no copy and no vote, so that must end with the command."""
@@ -114,7 +117,7 @@ class AbsenceTracker:
     def _is_moving_copies(self, leaving_name: str) -> bool:
         """The command of release 0.4.0 logs only one record, so a move ends unless a node fails."""
         names = self._replica.state.members.keys() - {leaving_name}
-        return all(map(self._monitor.is_reachable, names)) and not all(
+        return all(map(self._monitor.can_hold_copies, names)) and not all(
             map(self._monitor.has_all_copies, names)
         )
 
@@ -139,8 +142,7 @@ class AbsenceTracker:
         if not members:  # An interrupted command declared it lost, and then added no node.
             return True
         if not any(
-            self._monitor.has_answered(item.name) and not self._monitor.is_full(item.name)
-            for item in members
+            self._is_working(item.name) and not self._monitor.is_full(item.name) for item in members
         ):
             return False
         voter_domains = {

@@ -27,6 +27,7 @@ class Heartbeat(msgspec.Struct, frozen=True):
     healthy_publisher: str | None = None
     available_bytes: float = math.inf  # Above the reserve of the sender's disk.
     is_repairing: bool = False
+    can_write: bool = True  # A full disk counts as writable.
 
 
 _HEARTBEAT = Call[None, Heartbeat]("heartbeat", None, Heartbeat)
@@ -49,6 +50,7 @@ class HeartbeatMonitor:
         self._replica, self._peer_client = replica, peer_client
         self._heartbeats: dict[str, Heartbeat | None] = {}
         self._stopped_names: set[str] = set()
+        self.check_own_disk: Callable[[], bool] = lambda: True  # Returns whether it takes writes.
 
     def register_handler(self, peer_server: PeerServer, can_publish: Callable[[], bool]) -> None:
         async def answer_heartbeat(_: None) -> Heartbeat:
@@ -62,6 +64,7 @@ class HeartbeatMonitor:
                 publisher if is_healthy else None,
                 available_bytes,
                 is_repairing=self._is_repairing(),
+                can_write=self.check_own_disk(),
             )
 
         serve_call(peer_server, _HEARTBEAT, answer_heartbeat)
@@ -73,6 +76,13 @@ class HeartbeatMonitor:
     def has_answered(self, name: str) -> bool:
         """As `is_reachable`, but False before the member's first answer."""
         return name == self._replica.node_name or self._heartbeats.get(name) is not None
+
+    def can_hold_copies(self, name: str) -> bool:
+        """As `is_reachable`, but False while the member's disk takes no write."""
+        if name == self._replica.node_name:
+            return self.check_own_disk()
+        heartbeat = self._heartbeats.get(name, Heartbeat(can_publish=True))
+        return heartbeat is not None and heartbeat.can_write
 
     def has_all_copies(self, name: str) -> bool:
         if name == self._replica.node_name:

@@ -129,6 +129,9 @@ class SlownessMonitor:
         serve_call(peer_server, _READ_DELAY, self._answer_call)
         serve_call(peer_server, _TAKE_ROLES, self._take_roles)
 
+    def can_write(self) -> bool:
+        return self._probe.can_write()
+
     def find_problems(self) -> Iterator[Problem]:
         if self.state.is_slow:
             yield Problem(
