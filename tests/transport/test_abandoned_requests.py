@@ -19,12 +19,12 @@ TIMEOUT_SECONDS = 15
 
 
 @contextlib.asynccontextmanager
-async def serve_two_connections(monkeypatch, handle_upload):
+async def serve_two_connections(monkeypatch, handle_upload, upload_path="/upload"):
     """Yield a function that sends a request on a new connection."""
     monkeypatch.setattr(stream_server, "_MAX_CONNECTION_COUNT", 2)
     router, listener = Router(Activity()), stream_server.create_listener("127.0.0.1", 0)
     routes = [
-        Route("upload", "/upload", {"GET": handle_upload}),
+        Route("upload", upload_path, {"GET": handle_upload}),
         Route("ready", "/ready", {"GET": lambda _: asyncio.sleep(0, Response(200, [], b""))}),
     ]
     router.open_routes(routes, lambda: False)
@@ -32,10 +32,10 @@ async def serve_two_connections(monkeypatch, handle_upload):
         serve_http(router.handle_request, listener, tls=None, max_discard_bytes=0)
     )
 
-    async def send_request(path):
+    async def send_request(path, header="accept: */*"):
         reader, writer = await asyncio.open_connection(*listener.getsockname())
         stack.callback(writer.close)
-        writer.write(f"GET {path} HTTP/1.1\r\nhost: node\r\n\r\n".encode())
+        writer.write(f"GET {path} HTTP/1.1\r\nhost: node\r\n{header}\r\n\r\n".encode())
         return reader, writer
 
     try:

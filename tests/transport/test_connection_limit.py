@@ -8,6 +8,8 @@ from fedpace.transport.http.messages import Response
 from tests.support.waiting import wait_until_async
 from tests.transport.test_abandoned_requests import read_status, serve_two_connections
 
+DEVICE_PATH = "/v1/models/default/updates"
+
 
 async def test_longest_idle_connection_makes_room(monkeypatch):
     monkeypatch.setattr(stream_server, "_MIN_IDLE_SECONDS", 0.0)
@@ -39,7 +41,7 @@ async def test_operator_is_answered_and_a_device_refused_while_every_slot_is_bus
         for _ in range(2):
             await send_request("/upload")
         await wait_until_async(lambda: len(requests) == 2)
-        device_reader, _ = await send_request("/v1/models/default/check-in/meter")
+        device_reader, _ = await send_request(DEVICE_PATH)
         operator_reader, _ = await send_request("/ready")
         assert (await read_status(device_reader), await read_status(operator_reader)) == (503, 200)
 
@@ -55,3 +57,14 @@ async def test_refused_request_cannot_keep_its_connection_by_sending_slowly(monk
             if writer.is_closing():
                 break
         assert writer.is_closing()
+
+
+async def test_operator_does_not_wait_for_a_backlog_that_drains_slowly(monkeypatch):
+    async def handle_upload(_):
+        await asyncio.sleep(1)
+        return Response(200, [], b"")
+
+    async with serve_two_connections(monkeypatch, handle_upload, DEVICE_PATH) as send_request:
+        readers = [(await send_request(DEVICE_PATH, "connection: close"))[0] for _ in range(100)]
+        assert await read_status((await send_request("/ready"))[0]) == 200
+        assert await read_status(readers[-1]) == 503

@@ -48,6 +48,8 @@ _SWEEP_INTERVAL_SECONDS = 0.5
 _MIN_IDLE_SECONDS = 5.0
 # Beyond the limit, for operators' connections and those that are about to be refused.
 _OPERATOR_SLOT_COUNT = 128
+# After a refusal at the limit, a command's further connections do not wait for the backlog again.
+_REFUSAL_SECONDS = 10.0
 _HANDSHAKE_TIMEOUT_SECONDS = 60.0
 # Per server. It bounds the work ahead of a replication write or a peer's handshake in the threads.
 _MAX_HANDSHAKE_COUNT = 8
@@ -136,7 +138,8 @@ class StreamServer:
         self._streams: dict[asyncio.Task[None], SocketStream] = {}
         self._listeners: dict[asyncio.Task[NoReturn], SocketStream] = {}
         self._next_sweep_time = 0.0
-        self._blocked_time = math.inf  # Since when the backlog has found no slot.
+        self._blocked_time = math.inf  # Since when the backlog has not been empty at the limit.
+        self._refusal_end_time = -math.inf
 
     def start_accepting(
         self,
@@ -224,6 +227,8 @@ class StreamServer:
                         queue.add_socket(stream_socket)
                 except OSError as error:
                     await _report_accept_error(error)
+                if self._blocked_time < math.inf and not listener.has_input():
+                    self._blocked_time = math.inf
                 count = min(start_count, 2 * _MAX_HANDSHAKE_COUNT - self._handshake_count)
                 for stream_socket in queue.take_sockets(count):
                     self._start_connection(stream_socket)
@@ -233,12 +238,17 @@ class StreamServer:
     ) -> None:
         """Free slots for the backlog. Without any, refuse it, so that an operator gets through."""
         self._free_abandoned_slots()
-        if not listener.has_input():
-            self._blocked_time = math.inf
-        elif not self._close_idle_connections():
-            self._blocked_time = min(self._blocked_time, time.monotonic())
+        now, is_blocked = (
+            time.monotonic(),
+            listener.has_input() and not self._close_idle_connections(),
+        )
+        if is_blocked:
+            self._blocked_time = min(self._blocked_time, now)
         # Any other process that shares the listener would have emptied the backlog by now.
-        if time.monotonic() - self._blocked_time > MAX_WAIT_SECONDS:
+        if is_blocked and (
+            now - self._blocked_time > MAX_WAIT_SECONDS or now < self._refusal_end_time
+        ):
+            self._refusal_end_time = now + _REFUSAL_SECONDS
             count = max_count + _OPERATOR_SLOT_COUNT - len(self._streams)
             try:
                 for stream_socket in listener.accept_waiting_sockets(count):
@@ -248,8 +258,6 @@ class StreamServer:
         await asyncio.sleep(_POLL_SECONDS)
         for stream_socket in queue.take_urgent_sockets():
             self._start_connection(stream_socket)
-        if len(self._streams) < max_count:
-            self._blocked_time = math.inf
 
     def _close_idle_connections(self) -> bool:
         """Close those that have been idle longest, and return whether there were any."""
@@ -286,6 +294,7 @@ class StreamServer:
         await stream.wait_for_input(deadline)
         if self._divert_stream(stream):
             raise ConnectionAbortedError("another process serves the connection")
+        stream.idle_time = math.inf
         self._handshake_count += 1
         try:
             async with self._handshake_slots:
