@@ -33,3 +33,24 @@ async def test_idle_upload_gives_up_its_reservation_and_keeps_its_bytes(tmp_path
     with pytest.raises(RefusedError, match="overloaded"):
         await node.send_range("idle", 100, 200)
     assert [await node.get_offset(name) for name in ("idle", "active")] == [200, 100]
+
+
+async def test_uploads_that_alternate_between_full_nodes_all_continue(tmp_path):
+    spool_bytes, nodes = 20 * (ENTRY_BYTES + PAYLOAD_LENGTH), []
+    for name in ("first", "second"):
+        (tmp_path / name).mkdir()
+        nodes.append(Node(tmp_path / name, upload_spool_bytes=spool_bytes))
+
+    async def query_members(query):
+        return {index: await node.spool._answer_query(query) for index, node in enumerate(nodes)}
+
+    admitted_indexes = []
+    for index in range(60):
+        nodes[index % 2].spool._query_members = query_members
+        with suppress(RefusedError):
+            await nodes[index % 2].send_range(f"meter-{index}", 0, 100)
+            admitted_indexes.append(index)
+    assert 30 < len(admitted_indexes) <= 40
+    for index in admitted_indexes:
+        progress = await nodes[1 - index % 2].send_range(f"meter-{index}", 100, 200)
+        assert progress.offset == 200

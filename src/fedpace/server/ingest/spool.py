@@ -28,6 +28,8 @@ _PEER_TIMEOUT_SECONDS = 1.0
 _MINIMUM_PEER_BYTES_PER_SECOND = 10e6
 # Charged for each entry on top of its bytes, which bounds the number of entries.
 _ENTRY_BYTES = 32 << 10
+# The rest is left to uploads that continue, since a load balancer sends each range to any node.
+_NEW_UPLOAD_SHARE = 0.85
 # A device has one upload in progress, and after a loss of its state perhaps an earlier one.
 MAX_DEVICE_ENTRY_COUNT = 2
 
@@ -64,8 +66,9 @@ class Spool:
         self._entries: OrderedDict[str, tuple[PartialUpload, float]] = OrderedDict()
         self._device_keys: dict[str, list[str]] = {}
         self._expiry_timer: asyncio.TimerHandle | None = None
-        # The final sizes of the entries that are not idle, in the order of `_entries`.
+        # The final sizes of the entries in progress on this node, in the order of `_entries`.
         self._reservations: OrderedDict[str, int] = OrderedDict()
+        self._unreserved_keys: OrderedDict[str, None] = OrderedDict()  # The other entries.
         self.used_bytes = self._reserved_bytes = 0
 
     def add_handlers(self, channel: Channel) -> None:
@@ -93,9 +96,9 @@ class Spool:
             await asyncio.gather(*map(self._files.delete_file, keys & previous_keys))
             previous_keys = keys - previous_keys
 
-    def _record_partial(self, partial: PartialUpload) -> None:
+    def _record_partial(self, partial: PartialUpload, *, is_moved: bool = False) -> None:
         limits, key = self._limits, partial.key
-        if not self._has_space_for(partial):
+        if not self._has_space_for(partial, is_new=not is_moved and key not in self._entries):
             if (entry := self._entries.get(key)) is None:
                 self._files.delete_file(key)
             else:  # It keeps its bytes, and stays idle.
@@ -119,24 +122,29 @@ class Spool:
             self._discard_expired_entries()
         self._discard_excess_entries()
 
-    def _has_space_for(self, partial: PartialUpload) -> bool:
+    def _has_space_for(self, partial: PartialUpload, *, is_new: bool) -> bool:
         """Return whether the uploads in progress, with this one, can all be completed."""
         idle_time = time.monotonic() - self._limits.body_idle_timeout_seconds
         while self._reservations:
             if self._entries[key := next(iter(self._reservations))][1] > idle_time:
                 break
-            self._reserved_bytes -= self._reservations.pop(key)
+            self._release_reservation(key)
         # A device's earlier upload gives way to its new one.
         own_keys = self._device_keys.get(partial.device_id, ())
         other_bytes = self._reserved_bytes - sum(self._reservations.get(key, 0) for key in own_keys)
-        needed_bytes = other_bytes + partial.payload_length + _ENTRY_BYTES
-        return needed_bytes <= self._limits.upload_spool_bytes
+        max_bytes = self._limits.upload_spool_bytes
+        if is_new and other_bytes > _NEW_UPLOAD_SHARE * max_bytes:
+            return False
+        return other_bytes + partial.payload_length + _ENTRY_BYTES <= max_bytes
+
+    def _release_reservation(self, key: str) -> None:
+        if key in self._reservations:
+            self._reserved_bytes -= self._reservations.pop(key)
+            self._unreserved_keys[key] = None
 
     def _discard_excess_entries(self) -> None:
-        while self._is_full() and self._discard_oldest_entry(
-            self._limits.body_idle_timeout_seconds
-        ):
-            pass
+        while self._is_full() and self._unreserved_keys:
+            self._discard_entry(next(iter(self._unreserved_keys)))
 
     def _discard_expired_entries(self) -> None:
         """Run again at the next expiry. Erasure relies on it where no further upload is partial."""
@@ -164,7 +172,7 @@ class Spool:
             if data := max(parts, key=len, default=b""):
                 self._check_free_space()
                 length = await self._files.write_bytes(partial.key, offset, data)
-                self._record_partial(msgspec.structs.replace(partial, length=length))
+                self._record_partial(msgspec.structs.replace(partial, length=length), is_moved=True)
         return self._get_length(partial.key)
 
     async def _discard_all_copies(self, key: str) -> None:
@@ -178,6 +186,7 @@ class Spool:
 
     async def _answer_query(self, query: tuple[str, int]) -> bytes:
         key, offset = query
+        self._release_reservation(key)  # The upload continues on the node that asks.
         return (
             (await self._files.read_bytes(key))[offset:] if self._get_length(key) > offset else b""
         )
@@ -205,6 +214,7 @@ class Spool:
         partial, _ = self._entries.pop(key)
         self.used_bytes -= partial.length + _ENTRY_BYTES
         self._reserved_bytes -= self._reservations.pop(key, 0)
+        self._unreserved_keys.pop(key, None)
         self._device_keys[partial.device_id].remove(key)
         if not self._device_keys[partial.device_id]:
             del self._device_keys[partial.device_id]
