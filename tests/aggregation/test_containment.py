@@ -2,8 +2,10 @@
 
 import asyncio
 import gc
+import sys
 import weakref
 from contextlib import suppress
+from dataclasses import replace
 from types import SimpleNamespace
 
 import msgspec
@@ -18,11 +20,12 @@ from fedpace.ledger.settings import Settings
 from fedpace.ledger.updates import Outcome
 from fedpace.log.ledger_log import MAX_RECORD_BYTES
 from fedpace.monitoring.problems import find_ledger_problems
+from fedpace.policy.interface import Pace
 from fedpace.server.publication.leadership import Leadership
 from fedpace.server.publication.missing_segments import MissingSegments
 from fedpace.server.publication.publisher import Publisher
 from fedpace.serving import trials
-from tests.support.core import MEAN_POLICY, SCHEMA, MemoryCoordinator
+from tests.support.core import MEAN_POLICY, SCHEMA, MeanPolicy, MemoryCoordinator
 from tests.support.validation import replay_log
 from tests.support.virtual_fleet import VirtualFleet
 
@@ -77,13 +80,13 @@ def resolve_updates(coordinator, max_version_count=10):
     return leadership.get_failure()
 
 
-def inject_defect(monkeypatch, is_triggered):
+def inject_defect(monkeypatch, is_triggered, error_type=ZeroDivisionError):
     """`is_triggered(plan)` decides whether the step raises, outside the policy's part."""
     run_policy = step._run_policy
 
     def run_or_raise(plan, sums):
         if is_triggered(plan):
-            raise ZeroDivisionError("injected")
+            raise error_type("injected")
         return run_policy(plan, sums)
 
     monkeypatch.setattr(step, "_run_policy", run_or_raise)
@@ -165,6 +168,38 @@ def test_updates_stay_pending_until_their_deadline_if_every_step_raises(monkeypa
     assert coordinator.state.outcome_counts == {"applied": 1, "step_failed": 20}
     monkeypatch.undo()
     assert replay_log(coordinator, coordinator.log)[0].version == 2
+
+
+def test_rejection_at_the_deadline_replays_without_a_policy_state(monkeypatch):
+    coordinator = MemoryCoordinator()
+    coordinator.upload_updates(("meter", 0, 1.0))
+    inject_defect(monkeypatch, lambda _: True)
+    coordinator.get_time = lambda: 100 + coordinator.state.settings.payload_deadline_seconds
+    resolve_updates(coordinator, 1)
+    monkeypatch.undo()
+    assert replay_log(coordinator, coordinator.log)[0].outcome_counts == {"step_failed": 1}
+
+
+@pytest.mark.parametrize("max_row_count", [6, 0])
+def test_lack_of_memory_shrinks_the_step_and_rejects_nothing(monkeypatch, max_row_count):
+    coordinator = create_coordinator()
+    inject_defect(monkeypatch, lambda plan: len(plan.rows) > max_row_count, MemoryError)
+    coordinator.get_time = lambda: 100 + coordinator.state.settings.payload_deadline_seconds
+    with suppress(UnavailableError):
+        resolve_updates(coordinator)
+    assert coordinator.state.outcome_counts == {"applied": 21 if max_row_count else 1}
+
+
+@pytest.mark.parametrize(
+    "change_result",
+    [sys.exit, lambda result: replace(result, pace=Pace(2, 0.0, 1.0, hold_reason=10**30))],
+    ids=["exit", "unstorable_pace"],
+)
+def test_policy_that_exits_or_returns_an_unstorable_pace_fails_its_step(monkeypatch, change_result):
+    coordinator, apply_step = create_coordinator(), MeanPolicy.apply_step
+    monkeypatch.setattr(MeanPolicy, "apply_step", lambda *items: change_result(apply_step(*items)))
+    resolve_updates(coordinator, 1)
+    assert coordinator.state.outcome_counts == {"applied": 1, "step_failed": 20}
 
 
 @pytest.mark.parametrize("error_type", [UnavailableError, ZeroDivisionError])

@@ -28,11 +28,6 @@ class ContainedStep(NamedTuple):
     defect: Exception | None = None  # Of the first attempt.
 
 
-def is_defect(error: Exception) -> bool:
-    """Return False for an expected failure, and for one that another attempt may not have."""
-    return not isinstance(error, FedpaceError | MemoryError | OSError)
-
-
 async def run_contained_step(
     run_step: RunStep, selection: Selection, parent: Checkpoint
 ) -> ContainedStep:
@@ -50,11 +45,10 @@ async def _try_alternatives(
     async def try_step(updates: Selection, start: Checkpoint) -> ContainedStep | None:
         try:
             return ContainedStep(start, await run_step(updates, start), next(iter(defects), None))
+        except (FedpaceError, OSError):
+            raise
         except Exception as error:
-            if not is_defect(error):
-                raise
-            if not defects:
-                defects.append(error)
+            defects[1:] = [error]  # The first and the last.
             return None
 
     if step := await try_step(selection, parent):
@@ -67,17 +61,23 @@ async def _try_alternatives(
     while (first_half := _select_first_half(failing)) is not None:
         if step := await try_step(failing := first_half, parent):
             return step
+    failure = f"every step fails with {defects[0]!r}"
+    if isinstance(defects[-1], MemoryError):  # No update or state is to blame.
+        raise UnavailableError(failure) from defects[0]
     # If the others succeed, the oldest updates are the cause.
+    can_reject = selection.format_version >= 5
     others = _reject_updates(selection, np.isin(selection.numbers, failing.numbers))
-    if _has_enough_updates(others) and (step := await try_step(others, parent)):
+    step = await try_step(others, parent) if can_reject and _has_enough_updates(others) else None
+    if step and len(step.publication.applied_weights):
         return step
     if parent.policy and (step := await try_step(selection, replace(parent, policy=None))):
         return step
     age_seconds = selection.time_seconds - selection.rows["arrival_time_seconds"]
     is_overdue = age_seconds >= selection.settings.payload_deadline_seconds
-    if not is_overdue.any():
-        raise UnavailableError(f"every step fails with {defects[0]!r}") from defects[0]
-    overdue = selection.filter_updates(is_overdue, _reject_updates(selection, is_overdue).outcomes)
+    if not (can_reject and is_overdue.any()):
+        raise UnavailableError(failure) from defects[0]
+    overdue = _reject_updates(selection, is_overdue)
+    overdue = overdue.filter_updates(is_overdue, overdue.outcomes)
     return ContainedStep(parent, skip_step(overdue, parent), defects[0])
 
 
@@ -97,4 +97,4 @@ def _has_enough_updates(selection: Selection) -> bool:
 def _reject_updates(selection: Selection, is_rejected: NDArray[np.bool_]) -> Selection:
     outcomes = selection.outcomes.copy()
     outcomes[is_rejected & (outcomes == Outcome.APPLIED)] = Outcome.STEP_FAILED
-    return replace(selection, outcomes=outcomes)
+    return replace(selection, outcomes=outcomes, has_isolated_updates=True)

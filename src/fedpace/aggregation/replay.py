@@ -6,7 +6,6 @@ from dataclasses import replace
 import numpy as np
 
 from fedpace.aggregation.checkpoint import Checkpoint
-from fedpace.aggregation.containment import is_defect
 from fedpace.aggregation.rounding import compare_compact_form
 from fedpace.aggregation.selection import Selection, select_updates
 from fedpace.aggregation.step import (
@@ -45,9 +44,6 @@ async def replay_publication(
             publication = finish_step(plan, await compute_totals(plan))
         except StepFailedError:
             pass  # The comparison requires that the record shows the same failure.
-        except Exception as error:
-            if record.entry.applied_count or not is_defect(error):
-                raise
     _compare_publication(publication, record)
     return publication.checkpoint
 
@@ -58,8 +54,7 @@ def select_logged_updates(state: LedgerState, record: PublicationRecord) -> Sele
     selection = select_updates(state, record.entry.time_seconds, numbers, len(record.decisions))
     for outcome in (Outcome.PAYLOAD_UNAVAILABLE, Outcome.FORBIDDEN, Outcome.PRECONDITION_FAILED):
         selection.outcomes[resolutions["outcome"] == outcome] = outcome
-    # A policy's failure leaves neither, so these were rejected by `run_contained_step`.
-    if record.entry.applied_count or record.entry.policy_state is not None:
+    if record.has_isolated_updates:
         selection.outcomes[resolutions["outcome"] == Outcome.STEP_FAILED] = Outcome.STEP_FAILED
     # Later check-ins may have changed the panel since the publisher chose these.
     return replace(selection, sketched_numbers=decode_sketches(record)[0])

@@ -56,6 +56,7 @@ class Selection:
     probe_trial: ProbeTrial | None
     base_probes: dict[int, Probe]  # Those of the updates' base versions that are probes.
     sketched_numbers: UpdateNumbers  # Those that are applied get a sketch for the census.
+    has_isolated_updates: bool = False  # As in `PublicationRecord`.
 
     def filter_updates(self, is_kept: NDArray[np.bool_], outcomes: NDArray[np.uint8]) -> Self:
         """Return the selection with new `outcomes`; updates without `is_kept` stay pending."""

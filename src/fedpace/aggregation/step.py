@@ -171,6 +171,7 @@ class Publication:
             class_slopes=self.class_slopes,
             has_lagging_statistics=self.has_lagging_statistics,
             is_trial_lost=self.is_trial_lost,
+            has_isolated_updates=selection.has_isolated_updates,
         )
 
 
@@ -344,7 +345,7 @@ def _run_policy(plan: StepPlan, sums: Vector) -> tuple[Checkpoint, Pace, float]:
             if plan.selection.format_version >= 3 and not isinstance(name, str):
                 raise TypeError(f"the keys of the state must be strings, got {name!r}")
             _check_array(f"state[{name!r}]", array, array.shape)
-        pace = normalize_pace(result.pace)
+        encode_value(pace := normalize_pace(result.pace))  # An integer can be too large for it.
     if plan.selection.format_version >= 5:
         is_shared, training = inference is training, _keep_signs(plan.parent.training, training)
         inference = training if is_shared else _keep_signs(plan.parent.inference, inference)
@@ -440,5 +441,5 @@ def _report_policy_failure() -> Iterator[None]:
             yield
     except MemoryError:
         raise  # Not a property of the updates: another attempt may succeed.
-    except Exception as error:
+    except (Exception, SystemExit) as error:
         raise StepFailedError(f"the policy step failed: {error!r}") from error

@@ -352,6 +352,8 @@ class PublicationRecord(WriterRecord, frozen=True, tag="publication"):
     # The running statistics of the inference weights may not match their parameters yet.
     has_lagging_statistics: bool = False
     is_trial_lost: bool = False  # No copy of the probed candidate or served weights was readable.
+    # From format 5 on: `fedpace.aggregation.containment` chose the STEP_FAILED outcomes.
+    has_isolated_updates: bool = False
 
     def get_extents(self) -> list[Extent]:
         return self.entry.get_extents()

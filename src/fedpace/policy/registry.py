@@ -63,7 +63,7 @@ def create_policy(spec: PolicySpec, format_version: int = LATEST_FORMAT_VERSION)
             if not issubclass(policy_type, Policy):
                 raise TypeError("it lacks a method of fedpace.policy.interface.Policy")
             return policy_type(**spec.options)
-    except Exception as error:  # A user's module or constructor can raise anything.
+    except (Exception, SystemExit) as error:  # A user's module can raise anything.
         advice = "; check PYTHONPATH" if isinstance(error, ModuleNotFoundError) else ""
         raise InputError(f"cannot create policy {spec.name!r}: {error}{advice}") from error
     raise InputError(
