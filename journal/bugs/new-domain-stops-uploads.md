@@ -14,6 +14,8 @@ A write needs two domains if two are not declared lost. The commands declared a 
 
 If exactly one remaining domain has a node that has run, every domain without such a node is declared lost. `node add`, `node replace`, `node remove` and `domain declare-lost` all apply that rule, since each can leave that state. A domain that is down but not declared lost still counts, so no command weakens an acknowledgement that the operator has not.
 
+An independent tester (a model) then moved a node that had run into a new domain, which made that domain look started. So `declare-lost`, whose operator has accepted a single domain, also declares a domain without a voter lost if none of its nodes answers.
+
 Two related cases:
 
 - A command that was interrupted between its two records left a lost domain without members, which blocked `node wait` for ever. The publisher now ends that declaration after `rebuild_after_seconds`.

@@ -18,9 +18,13 @@ The successor had to answer for `rebuild_after_seconds`, times four for each rem
 | 2 | 8 s, as for a vacant vote |
 | 3 or more | 10 minutes |
 
-A link that fails every five minutes still gets its vote back only twice a day. Another node of the site has its own count. The replaced voter's removals used to count always, to slow down a successor that never joins, so every successful move delayed the next. They now count only while the last removed voter is not of the successor's domain, which is the case after a failed move.
+A link that fails every five minutes still gets its vote back only twice a day. Another node of the site has its own count. The replaced voter's removals used to count always, to slow down a successor that never joins, so every successful move delayed the next. Moves now have their own count for each domain, which ends once that domain has had a voter. The first attempt inferred a failed move from the last removed voter instead. An independent tester (a model) showed that brief pauses in another site then delayed the vote by minutes.
 
 `node wait` also waits until three nodes vote, in as many domains as exist. With two domains, no placement makes stopping the single voter harmless, so it does not wait for one.
+
+## Results
+
+On one machine without added delay, a site that had been cut off voted again 3.1 s after it served, and 9.0 s after its second partition (one run). With round trips of 80 ms, it took 18 s from serving to `running`: 3.5 s until the removal, 3.7 s until the join began, and 10.9 s for the join's sequential requests. **So the aim of 10 s is missed between distant sites.**
 
 ## Cost
 

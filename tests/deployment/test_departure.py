@@ -72,28 +72,35 @@ async def test_timeout_of_the_wait_ends_the_command(ledger):
 
 
 @pytest.mark.parametrize(
-    ("is_renewed", "repairing_names", "lost_names", "is_ended"),
+    ("record_count", "condition", "expected_seconds"),
     [
-        (False, "", "", True),
-        (True, "", "c", False),
-        (False, "b", "", False),
-        (False, "b", "c", True),
+        (1, "idle", 15),
+        (2, "repairing", 15),
+        (9, "lost", 7 * 3 + 15),
+        (1, "repairing", 3600),  # The command of release 0.4.0.
+        (1, "lost", 15),
+        (1, "full", 15),
     ],
 )
 async def test_publisher_ends_a_departure_that_no_command_renews(
-    ledger, is_renewed, repairing_names, lost_names, is_ended
+    ledger, record_count, condition, expected_seconds
 ):
+    """`condition` is that of node b. Each record after the second follows 3 s later."""
     monitor = Mock(
-        can_hold_copies=lambda name: name not in lost_names,
-        has_all_copies=lambda name: name not in repairing_names + lost_names,
+        can_hold_copies=lambda name: (name, condition) != ("b", "lost"),
+        is_full=lambda name: (name, condition) == ("b", "full"),
+        has_all_copies=lambda name: name != "b" or condition == "idle",
     )
-    tracker, record = AbsenceTracker(ledger, monitor), AbsenceRecord("d", 0, "leaving")
-    await ledger.commit_record(record)
-    for _ in range(5):
-        await tracker._track_departures(3.0)
-        if is_renewed:
-            await ledger.commit_record(record)
-    assert ledger.metadata.absences == ({} if is_ended else {"d": "leaving"})
+    tracker, seconds = AbsenceTracker(ledger, monitor), 0
+    for index in range(record_count):
+        if index >= 2:
+            await tracker._track_departures(3)
+            seconds += 3
+        await ledger.commit_record(AbsenceRecord("d", 0, "leaving"))
+    while ledger.metadata.absences and seconds < 2 * expected_seconds:
+        await tracker._track_departures(3)
+        seconds += 3
+    assert seconds == expected_seconds
 
 
 async def test_removal_has_the_other_nodes_read_their_copies_first(ledger, monkeypatch):

@@ -187,9 +187,10 @@ def test_uploads_continue_without_the_only_voter_of_a_running_site(start_cluster
 
 
 def test_domain_whose_nodes_have_never_run_stops_no_upload(start_cluster):
-    cluster = start_cluster(node_count=3, failure_domains=list("aab"), settings=SETTINGS)
+    cluster = start_cluster(node_count=4, failure_domains=list("aaba"), settings=SETTINGS)
     directory, device = cluster.directory, RawDevice(cluster.connection)
-    run_fedpace("node", "add", directory, "node4", "--failure-domain=c", "--base-port", 0)
+    cluster.kill_node("node4")
+    run_fedpace("node", "replace", directory, "node4", "--failure-domain=c", "--yes")
     assert get_metadata(cluster).lost_domains == []
     cluster.kill_node("node3")
     run_fedpace("domain", "declare-lost", directory, "b", "--yes")

@@ -61,3 +61,11 @@ async def test_command_waits_for_the_second_domain_but_succeeds_without_it():
         replica.log.wait_for_voter.side_effect = UnavailableError("it is down")
         assert await AuditLog(replica).commit_change("admin", PauseRecord(0, True))
         assert replica.log.wait_for_voter.await_count == 1
+
+
+@pytest.mark.xfail(strict=True, raises=UnavailableError, reason="only a voter stores the ledger")
+async def test_receipt_needs_no_voter_while_its_domain_has_another_node():
+    """Until n3 has the vote of n2, which takes about 10 s if n2 is silent."""
+    async with open_replica("aabb", format_version=4) as replica:
+        replica.log.wait_for_voter.side_effect = UnavailableError("it is down")
+        await replica.confirm_applied_records()

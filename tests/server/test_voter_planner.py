@@ -36,8 +36,6 @@ def create_planner(
         ("ABCb", False, False, 15),
         ("ABC", False, False, 300),
         ("ABC", False, True, 2),
-        ("ABAb", True, False, 0.4),  # Uploads wait for n1, and n3 can end that.
-        ("ABAb", False, False, 2),
         ("ABAa", False, False, 300),
     ],
 )
@@ -137,29 +135,52 @@ def test_returned_domain_regains_its_vote_within_ten_seconds(is_stopped):
 
 
 @pytest.mark.parametrize(("removal_count", "delay_seconds"), [(1, 2), (2, 8), (3, 600), (9, 600)])
-def test_repeated_partitions_delay_a_domain_by_ten_minutes_at_most(removal_count, delay_seconds):
-    def plan_removal(seconds):
-        times = {"n2": [1.0] * removal_count, "n3": [DAY_SECONDS - 60] * removal_count}
-        planner = create_planner("ABcA", removal_times=times, n2=Observation(seconds))
-        state = msgspec.structs.replace(planner.state, former_voter=planner.members["n2"])
-        return dataclasses.replace(planner, state=state).plan_removal()
-
-    assert plan_removal(delay_seconds - 0.1) is None
-    assert plan_removal(delay_seconds).successors == ["n2"]
-
-
-@pytest.mark.parametrize(("failure_count", "delay_seconds"), [(1, 30), (2, 120), (5, 7680)])
-def test_move_to_a_node_that_failed_to_join_is_retried_ever_more_rarely(
-    failure_count, delay_seconds
+@pytest.mark.parametrize("former_name", ["n1", "n2"])
+def test_only_its_own_partitions_delay_a_node_and_by_ten_minutes_at_most(
+    removal_count, delay_seconds, former_name
 ):
     def plan_removal(seconds):
-        times = {"n3": [DAY_SECONDS - seconds] * failure_count}
-        planner = create_planner("ABcA", removal_times=times)
-        state = msgspec.structs.replace(planner.state, former_voter=planner.members["n3"])
+        times = dict.fromkeys(["n1", "n3"], [DAY_SECONDS - 1] * 3) | {"n2": [1.0] * removal_count}
+        planner = create_planner("ABcA", removal_times=times, n2=Observation(seconds))
+        state = msgspec.structs.replace(planner.state, former_voter=planner.members[former_name])
         return dataclasses.replace(planner, state=state).plan_removal()
 
     assert plan_removal(delay_seconds - 0.1) is None
     assert plan_removal(delay_seconds).successors == ["n2"]
+
+
+def test_failed_move_is_retried_ever_more_rarely_until_one_succeeds():
+    def create_later_planner(layout, **observations):
+        planner = create_planner(layout, removal_times=times, **observations)
+        return dataclasses.replace(planner, now_seconds=now_seconds)
+
+    times, move_times = {}, []
+    for now_seconds in range(0, 3000, 10):
+        if removal := (planner := create_later_planner("ABcA")).plan_removal():
+            times = planner.build_removal_times(removal)
+            move_times.append(now_seconds)
+    assert move_times == [0, 30, 150, 630, 2550]
+    planner = create_later_planner("ABCa", n2=ABSENT)
+    times, now_seconds = planner.build_removal_times(planner.plan_removal()), now_seconds + 10
+    assert create_later_planner("ABcA").plan_removal().successors == ["n2"]
+
+
+@pytest.mark.parametrize(("is_stopped", "timeout_seconds"), [(True, 0.4), (False, 2)])
+def test_voter_that_uploads_wait_for_is_replaced_sooner(is_stopped, timeout_seconds):
+    def plan_removal(seconds):
+        node = Observation(0, seconds, seconds, is_stopped)
+        return create_planner("AABb", n2=node).plan_removal()
+
+    assert plan_removal(timeout_seconds - 0.1) is None
+    assert plan_removal(timeout_seconds).name == "n2"
+
+
+def test_earlier_pauses_delay_no_vote_that_uploads_wait_for():
+    paused, restarted = Observation(absent_seconds=3, not_voting_seconds=3), Observation(2)
+    options = {"removal_times": {"n3": [1.0] * 5}, "n2": paused, "n3": restarted}
+    removal = create_planner("AABb", **options).plan_removal()
+    assert (removal.name, removal.delays_return) == ("n2", False)
+    assert create_planner("AABb", removed="n2", **options).plan_invitations() == ["n3"]
 
 
 @pytest.mark.parametrize(("layout", "max_count"), [("ABC", 4), ("ABCa", 2)])

@@ -24,7 +24,8 @@ async def run_while_leaving(
     A restart of the node also ends its absence, and the others may then delete their new copies.
     """
     try:
-        await _renew_departure(client, name)
+        for _ in range(2):  # A repetition tells the publisher that further ones will follow.
+            await _renew_departure(client, name)
         while not await _run_with_renewals(client, name, wait_for_move):
             pass
     except asyncio.CancelledError:  # Ctrl-C.

@@ -182,19 +182,25 @@ async def declare_domain_lost(connection: Connection, domain: str) -> Metadata:
     # One client, since each new one may first wait for a node of the lost domain.
     async with create_admin_client(connection) as client:
         await client.change_metadata(build_record)
-        await _exempt_unstarted_domains(client)
+        # The ledger cannot tell whether a replaced node has run since it moved to its domain, and
+        # the operator has just accepted a single domain.
+        await _exempt_unstarted_domains(client, requires_answer=True)
         return await client.get_metadata()
 
 
-async def _exempt_unstarted_domains(client: AdminClient, new_member: Member | None = None) -> None:
-    """Declare the domains lost that every write would need, although no node of them has run."""
+async def _exempt_unstarted_domains(
+    client: AdminClient, new_member: Member | None = None, *, requires_answer: bool = False
+) -> None:
+    """Declare the domains lost that every write would need, although no node of them has run.
+
+    With `requires_answer`, a domain without a voter must have a node that runs now.
+    """
     metadata = await client.get_metadata()
-    members = metadata.members.values()
-    started = {
-        get_failure_domain(item)
-        for item in members
-        if item.is_voter or item.name in metadata.incarnations
-    }
+    members, started_names = metadata.members.values(), set(metadata.incarnations)
+    started = {get_failure_domain(item) for item in members if item.is_voter}
+    if requires_answer and started != set(map(get_failure_domain, members)):
+        started_names = {name for name, node in (await client.get_status()).nodes.items() if node}
+    started |= {get_failure_domain(item) for item in members if item.name in started_names}
     if len(started.difference(metadata.lost_domains)) == 1:
         domains = set(map(get_failure_domain, [*members, new_member] if new_member else members))
         for domain in sorted(domains.difference(started, metadata.lost_domains)):

@@ -26,6 +26,8 @@ _INTERVAL_SECONDS = 0.5
 _MAX_INTERVAL_SECONDS = 2.0
 # `fedpace node remove` repeats its AbsenceRecord every few seconds for as long as it runs.
 _DEPARTURE_TIMEOUT_SECONDS = 15.0
+# That of release 0.4.0 logs only one. While copies move, it gets its default timeout.
+_MAX_DEPARTURE_SECONDS = 3600.0
 
 _logger = structlog.get_logger()
 
@@ -108,18 +110,18 @@ class AbsenceTracker:
             for name, reason in metadata.absences.items()
             if reason == "leaving"
         }
-        for (name, _), seconds in self._leaving_seconds.items():
-            if seconds >= _DEPARTURE_TIMEOUT_SECONDS and not self._is_moving_copies(name):
+        for (name, count), seconds in self._leaving_seconds.items():
+            is_extended = count <= 1 and self._is_moving_copies(name)
+            if seconds >= (_MAX_DEPARTURE_SECONDS if is_extended else _DEPARTURE_TIMEOUT_SECONDS):
                 record = AbsenceRecord(name, metadata.incarnations.get(name, 0), None)
                 if await self._commit_as_publisher(record):
                     _logger.warning("the removal of a node was abandoned", name=name)
 
     def _is_moving_copies(self, leaving_name: str) -> bool:
-        """The command of release 0.4.0 logs only one record, so a move ends unless a node fails."""
-        names = self._replica.state.members.keys() - {leaving_name}
-        return all(map(self._monitor.can_hold_copies, names)) and not all(
-            map(self._monitor.has_all_copies, names)
-        )
+        names, monitor = self._replica.state.members.keys() - {leaving_name}, self._monitor
+        return all(
+            monitor.can_hold_copies(name) and not monitor.is_full(name) for name in names
+        ) and not all(map(monitor.has_all_copies, names))
 
     async def _track_lost_domains(self, elapsed_seconds: float) -> None:
         metadata = self._replica.state.metadata

@@ -9,7 +9,7 @@ from collections.abc import Collection, Mapping
 from dataclasses import dataclass
 from typing import NamedTuple
 
-from fedpace.ledger.failure_domains import FailureDomains
+from fedpace.ledger.failure_domains import FailureDomains, get_failure_domain
 from fedpace.ledger.records import VOTER_COUNT, Member
 from fedpace.log.etcd.roster import VoterState
 
@@ -57,6 +57,12 @@ class Removal(NamedTuple):
     # A voter that answers is removed only if one of these can take over. None: it is absent.
     successors: list[str] | None = None
     delays_return: bool = True
+    target_domain: str = ""  # The failure domain without a voter that is to get this vote.
+
+
+def _build_move_key(domain: str) -> str:
+    """Return a key of `VoterState.removal_times` that is no node's name."""
+    return f"domain:{domain}"
 
 
 @dataclass(frozen=True)
@@ -76,7 +82,13 @@ class VoterPlanner:
         for name in names:
             node = self._get_observation(name)
             if node.absent_seconds >= self._get_removal_timeout(name, is_shutting_down):
-                return Removal(name, "it is absent", delays_return=not node.is_stopped)
+                is_early = (
+                    self._is_awaited_by_uploads(name)
+                    and node.absent_seconds < _UNREACHABLE_TIMEOUT_SECONDS
+                )
+                return Removal(
+                    name, "it is absent", delays_return=not (node.is_stopped or is_early)
+                )
         if is_shutting_down:
             return None
         idle_names = [name for name in names if self._get_observation(name).not_voting_seconds]
@@ -92,22 +104,29 @@ class VoterPlanner:
         pair, former = self.state.roster.voter_names, self.state.former_voter
         if len(pair) == VOTER_COUNT or (former is not None and self._is_reserved_for(former.name)):
             return []
-        names = self._rank_candidates(pair, _MAX_DELAY_SECONDS)
+        names = self._rank_vacancy_candidates(pair)
         if awaited_names := self._list_awaited_nodes(pair):
             return [name for name in names if name in awaited_names]
         return names
 
     def build_removal_times(self, removal: Removal) -> dict[str, list[float]]:
-        times = {name: self._list_removal_times(name) for name in self.members}
+        """Return the times by node, and those of the moves that have not succeeded by domain."""
+        domains = FailureDomains(self.members).by_node
+        keys = [*self.members, *map(_build_move_key, domains.values())]
+        times = {key: self._list_removal_times(key) for key in keys}
         if removal.delays_return and removal.name in times:
             times[removal.name].append(self.now_seconds)
+        if removal.target_domain:
+            times[_build_move_key(removal.target_domain)].append(self.now_seconds)
+        elif removal.successors is None and removal.name in domains:
+            del times[_build_move_key(domains[removal.name])]  # The domain has had a voter since.
         return {name: items for name, items in times.items() if items}
 
     def _get_removal_timeout(self, name: str, is_shutting_down: bool) -> float:
         if is_shutting_down:
             return _SHUTDOWN_TIMEOUT_SECONDS
         pair = [other for other in self.state.roster.voter_names if other != name]
-        has_successor = bool(self._rank_candidates(pair, _MAX_DELAY_SECONDS))
+        has_successor = bool(self._rank_vacancy_candidates(pair))
         is_stopped = self._get_observation(name).is_stopped
         if has_successor and self._is_awaited_by_uploads(name):
             return (
@@ -137,7 +156,11 @@ class VoterPlanner:
             if self._is_move_due(item)
         }
         if successors := [item for item, gain in domain_gains.items() if gain > 0]:
-            return Removal(name, "another failure domain can have a voter", successors)
+            reason, domain = (
+                "another failure domain can have a voter",
+                domains.by_node[successors[0]],
+            )
+            return Removal(name, reason, successors, delays_return=False, target_domain=domain)
         full_seconds = min(self._get_observation(name).full_seconds, self._get_stable_seconds(name))
         if full_seconds <= self.rebuild_after_seconds * self._compute_delay_factor(name):
             return None
@@ -154,11 +177,10 @@ class VoterPlanner:
         delay_seconds = _MAX_DELAY_SECONDS if is_flapping else _RETURN_DELAY_SECONDS
         if self._get_stable_seconds(candidate) < delay_seconds:
             return False
-        former, domains = self.state.former_voter, FailureDomains(self.members)
-        if former is None or domains.by_node.get(former.name) == domains.by_node[candidate]:
-            return True
-        # The last removal may have been for a node that then failed to join, and will fail again.
-        times = self._list_removal_times(former.name)
+        # Each earlier move to this domain has failed, and left two voters for a time.
+        times = self._list_removal_times(
+            _build_move_key(get_failure_domain(self.members[candidate]))
+        )
         retry_seconds = self.rebuild_after_seconds * _DELAY_FACTOR ** (len(times) - 1)
         return all(self.now_seconds - item >= retry_seconds for item in times)
 
@@ -192,6 +214,13 @@ class VoterPlanner:
     def _is_awaited_by_uploads(self, name: str) -> bool:
         minority_voters = FailureDomains(self.members, self.lost_domains).minority_voters
         return any(voter.name == name for voter in minority_voters)
+
+    def _rank_vacancy_candidates(self, pair: list[str]) -> list[str]:
+        """While uploads wait for the third vote, even a flapping node is better than none."""
+        is_awaited = any(self._is_awaited_by_uploads(name) for name in self.members.keys() - pair)
+        return self._rank_candidates(
+            pair, _RETURN_DELAY_SECONDS if is_awaited else _MAX_DELAY_SECONDS
+        )
 
     def _rank_candidates(
         self, pair: list[str], max_delay_seconds: float = float("inf")
