@@ -181,13 +181,17 @@ def test_rejection_at_the_deadline_replays_without_a_policy_state(monkeypatch):
 
 
 @pytest.mark.parametrize("max_row_count", [6, 0])
-def test_lack_of_memory_shrinks_the_step_and_rejects_nothing(monkeypatch, max_row_count):
+def test_lack_of_memory_shrinks_the_step_and_rejects_nothing_before_the_deadline(
+    monkeypatch, max_row_count
+):
     coordinator = create_coordinator()
     inject_defect(monkeypatch, lambda plan: len(plan.rows) > max_row_count, MemoryError)
-    coordinator.get_time = lambda: 100 + coordinator.state.settings.payload_deadline_seconds
     with suppress(UnavailableError):
         resolve_updates(coordinator)
     assert coordinator.state.outcome_counts == {"applied": 21 if max_row_count else 1}
+    coordinator.get_time = lambda: 100 + coordinator.state.settings.payload_deadline_seconds
+    resolve_updates(coordinator, 1)
+    assert coordinator.state.get_current_entry().policy_state is not None
 
 
 @pytest.mark.parametrize(

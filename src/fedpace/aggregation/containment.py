@@ -61,21 +61,21 @@ async def _try_alternatives(
     while (first_half := _select_first_half(failing)) is not None:
         if step := await try_step(failing := first_half, parent):
             return step
-    failure = f"every step fails with {defects[0]!r}"
-    if isinstance(defects[-1], MemoryError):  # No update or state is to blame.
-        raise UnavailableError(failure) from defects[0]
-    # If the others succeed, the oldest updates are the cause.
     can_reject = selection.format_version >= 5
+    is_deterministic = not isinstance(defects[-1], MemoryError)
+    # If the others succeed, the oldest updates are the cause.
     others = _reject_updates(selection, np.isin(selection.numbers, failing.numbers))
-    step = await try_step(others, parent) if can_reject and _has_enough_updates(others) else None
-    if step and len(step.publication.applied_weights):
-        return step
-    if parent.policy and (step := await try_step(selection, replace(parent, policy=None))):
+    if is_deterministic and can_reject and _has_enough_updates(others):
+        step = await try_step(others, parent)
+        if step and len(step.publication.applied_weights):
+            return step
+    restarted = replace(parent, policy=None)
+    if is_deterministic and parent.policy and (step := await try_step(selection, restarted)):
         return step
     age_seconds = selection.time_seconds - selection.rows["arrival_time_seconds"]
     is_overdue = age_seconds >= selection.settings.payload_deadline_seconds
     if not (can_reject and is_overdue.any()):
-        raise UnavailableError(failure) from defects[0]
+        raise UnavailableError(f"every step fails with {defects[0]!r}") from defects[0]
     overdue = _reject_updates(selection, is_overdue)
     overdue = overdue.filter_updates(is_overdue, overdue.outcomes)
     return ContainedStep(parent, skip_step(overdue, parent), defects[0])
