@@ -1,6 +1,8 @@
+from unittest.mock import AsyncMock
+
 import pytest
 
-from fedpace.errors import CorruptionError
+from fedpace.errors import CorruptionError, UnavailableError
 from fedpace.extents import allocation
 from fedpace.extents.names import FileName
 from fedpace.ledger import records
@@ -108,6 +110,19 @@ async def test_unknown_files_are_left_alone(start_maintained: StartMaintained) -
     path.write_text("from an operator")
     await cluster.collect_garbage()
     assert path.exists()
+
+
+async def test_policy_state_stays_until_both_domains_have_the_next_version(start_maintained):
+    cluster, confirm = await start_maintained(), AsyncMock(side_effect=UnavailableError("it lags"))
+    for name in VOTERS:
+        cluster.get_replica(name).confirm_applied_records = confirm
+    state = (await cluster.publish_version()).policy_state
+    await cluster.wait_for_copies([state], VOTERS)
+    await cluster.publish_version()
+    await cluster.collect_garbage()
+    assert cluster.stores.list_copies(state) == VOTERS
+    confirm.side_effect = None
+    await cluster.wait_for_copies([state], [])
 
 
 async def test_only_superseded_policy_states_are_deleted(start_maintained: StartMaintained) -> None:

@@ -58,6 +58,9 @@ class LedgerView(Protocol):
     async def run_read_barrier(self) -> None:
         """Apply every record that was appended before this call: the read barrier."""
 
+    async def confirm_applied_records(self) -> None:
+        """Return once the applied records survive the loss of any failure domain."""
+
     async def read_manifest_sequence(self) -> int:
         """Return the sequence of the seal that a starting node loads."""
 

@@ -299,7 +299,7 @@ class PolicyStateCollector:
 
     async def collect_garbage(self) -> float:
         """Delete what the previous pass found, which gives reads in progress time to finish."""
-        for file_name in self._superseded_names:
+        for file_name in self._superseded_names if await self._may_delete_states() else ():
             await self._disk.delete_file(file_name)
         state_names, file_count = [], 0
         async for file_names in self._disk.iterate_file_names():
@@ -324,6 +324,15 @@ class PolicyStateCollector:
             )
         ]
         return _compute_interval_seconds(self._store, self._ledger, file_count)
+
+    async def _may_delete_states(self) -> bool:
+        """A recovery from a failure domain whose voter lags needs the state that its log names."""
+        try:
+            if self._superseded_names:
+                await self._ledger.confirm_applied_records()
+        except UnavailableError:
+            return False
+        return True
 
 
 def _compute_interval_seconds(store: ExtentStore, ledger: LedgerView, file_count: int) -> float:
