@@ -6,7 +6,9 @@
 
 **Cause.** Canary and excluded devices take no part in the gate's trials, and a threshold did not record that.
 
-**Fix.** From format 5 on, a candidate gets no threshold while a stage with labels is in the canary; a share alone leaves the sample random. The stable version's threshold is not refreshed meanwhile. One that must be computed without some devices stores their selectors, and the first trial after their return replaces it.
+**Fix.** From format 5 on, a candidate gets no threshold while a stage with labels is in the canary; a share alone leaves the sample random. The stable version's threshold is not refreshed meanwhile. One that must be computed meanwhile stores those stages, and the first trial after the release replaces it. Devices that leave an exclusion are counted, and once they could change the rate by a tenth, every threshold from a trial that started earlier is due.
+
+**Failed attempt.** The first fix stored the exclusions' selectors at the time of the decision. A further independent tester (a model) showed that it missed devices that return by a change of labels, and an inclusion during the trial.
 
 **Cost.** Such a version cannot start a release. Promoted straight to stable, it has no threshold until the next trial, and status says so. Thresholds from before the upgrade stay until `detection.refresh_seconds`.
 

@@ -114,11 +114,26 @@ def test_version_accepted_during_a_release_gets_its_threshold_from_the_whole_fle
     assert get_offer(driver) == (2, pytest.approx(600, rel=0.25))
 
 
-def test_threshold_is_replaced_once_excluded_devices_return():
+@pytest.mark.parametrize("change", ["inclusion", "labels", "inclusion during the trial"])
+def test_threshold_is_replaced_once_excluded_devices_return(change):
     driver, decide_version = create_regional_driver('jobs.excluded=["region=north"]')
+    coordinator, apply_record = driver.coordinator, driver.apply_record
+
+    def include_before_decision(record):
+        if (trial := driver.gate.trial) and trial.report_count == 10:
+            change_settings(coordinator, "jobs.excluded=[]")
+        return apply_record(record)
+
+    if change == "inclusion during the trial":
+        driver.apply_record = include_before_decision
     decide_version()
     assert get_offer(driver) == expect_offer(1)
-    change_settings(driver.coordinator, "jobs.excluded=[]", "rollout.promotion=manual")
+    driver.apply_record = apply_record
+    change_settings(coordinator, "rollout.promotion=manual")
+    if change == "labels":
+        store_labels(coordinator, {f"meter-{i}": ("region=",) for i in range(200)})
+    else:
+        change_settings(coordinator, "jobs.excluded=[]")
     decide_version()
     assert get_offer(driver) == (1, pytest.approx(60, rel=0.25))
 

@@ -34,3 +34,19 @@ def test_labels_outlast_changes_a_restart_and_an_import(start_cluster, tmp_path)
             "firmware=2",
             "region=north",
         ]
+
+
+def test_large_import_is_refused_as_a_whole_or_completes(start_cluster, tmp_path):
+    """A record has at most 512 distinct changes, so each of these imports takes several."""
+    directory, path = start_cluster(settings=FAST_SETTINGS).directory, tmp_path / "labels.csv"
+
+    def import_values(name, prefix, expected_status=0):
+        rows = "".join(f"meter-{index},{prefix}{index % 900}\n" for index in range(2700))
+        path.write_text(f"device_id,{name}\n{rows}")
+        return run_fedpace("label", "import", directory, path, expected_status=expected_status)
+
+    import_values("feeder", "old")
+    assert "1,000 distinct labels, but would have 1,800" in import_values("pole", "p", 1).stderr
+    assert run_json("label", "list", directory) == {f"feeder=old{i}": 3 for i in range(900)}
+    import_values("feeder", "new")
+    assert run_json("label", "list", directory) == {f"feeder=new{i}": 3 for i in range(900)}

@@ -89,7 +89,10 @@ def test_change_within_the_limits_completes_and_can_be_repeated_after_an_interru
     (record,) = prepare_label_records(coordinator, {"new": ("a=0",)})
     with pytest.raises(InputError, match="an import is incomplete"):
         labels.validate_label_record(coordinator.state, record)
-    store_labels(coordinator, {"x0": ("a=", "b=")})
+    store_labels(coordinator, {"x0": ("a=", "b="), "new": coordinator.state.find_labels("y0")})
+    (record,) = prepare_label_records(coordinator, {"new": tuple(f"{x}=" for x in "abcdefghi")})
+    labels.validate_label_record(coordinator.state, record)
+    assert coordinator.apply_record(record)
     store_labels(coordinator, changes)
     assert {name: coordinator.state.find_labels(name) for name in changes} == changes
 

@@ -78,7 +78,7 @@ def test_release_is_staged_and_aborted_on_three_nodes_with_one_killed(start_clus
 
 
 def test_publisher_promotes_and_aborts_on_the_reports_of_devices(start_cluster, tmp_path):
-    settings = ["rollout.stages=['region=north']", "rollout.stage_seconds=0", "validation.mode=off"]
+    settings = ["rollout.stages=['region=north']", "rollout.stage_seconds=0"]
     cluster = start_cluster(settings=[*FAST_SETTINGS, *settings, "seal_bytes=1024"])
     connection, directory = cluster.connection, cluster.directory
     for name in ("north", "south"):

@@ -43,6 +43,7 @@ ADMIN_ENDPOINTS = [
     ("POST", "admin/records"),
     ("POST", "admin/rollback"),
     ("POST", "admin/channels"),
+    ("POST", "admin/label-counts"),
 ]
 READ_ONLY_COUNT = 8
 
@@ -257,11 +258,11 @@ def test_admin_endpoints_refuse_missing_wrong_and_revoked_credentials(start_clus
         ]
 
     count, admin_token = len(ADMIN_ENDPOINTS), connection.admin_token
-    assert get_statuses(admin_token) == [200] * 9 + [400] * 4
+    assert get_statuses(admin_token) == [200] * 9 + [400] * 5
     assert get_statuses(None) == get_statuses(admin_token[:-4] + "0000") == [401] * count
     assert get_statuses(connection.get_device_token("a")) == [403] * count
     assert get_statuses(connection.gateway_token) == [403] * count
-    assert get_statuses(connection.monitor_token) == [200] * READ_ONLY_COUNT + [403] * 5
+    assert get_statuses(connection.monitor_token) == [200] * READ_ONLY_COUNT + [403] * 6
     claims = verify_token(read_root_secret(cluster.directory / "node1/credentials"), admin_token)
     record = CredentialsRecord(minimum_generations={format_subject(claims.role, claims.name): 1})
     call_admin(connection, lambda client: client.commit_record(record))

@@ -1,16 +1,17 @@
 """The administrator's calls for labels and channels."""
 
-from collections.abc import Mapping
+from collections.abc import Mapping, Sequence
 
 import msgspec
 
 from fedpace.client.admin import AdminClient
 from fedpace.errors import FedpaceError, UnavailableError
-from fedpace.ledger.records import encode_record
+from fedpace.ledger.records import LabelRecord, encode_record
 from fedpace.ledger.state import Metadata
-from fedpace.protocol.labels import LabelSet, unify_spellings
+from fedpace.protocol.labels import LabelSet, unify_spellings, validate_label_sets
 from fedpace.protocol.rollout_status import ChannelRequest
 from fedpace.rollout.labels import build_label_records
+from fedpace.rollout.state import LabelCatalog
 
 _MAX_ATTEMPT_COUNT = 10
 
@@ -23,7 +24,11 @@ async def change_device_labels(client: AdminClient, changes: Mapping[str, LabelS
     metadata = await client.get_metadata()
     revision = metadata.labels.revision
     changes = unify_spellings(changes, metadata.labels.count_devices())
-    for record in build_label_records(changes, metadata.labels, metadata.format_version):
+    label_records = list(build_label_records(changes, metadata.labels, metadata.format_version))
+    # Without earlier labels, `build_label_records` has validated the result.
+    if any(record.is_partial for record in label_records) and any(metadata.labels.label_sets):
+        await _validate_result(client, metadata.labels, label_records)
+    for record in label_records:
         encode_record(record, metadata.format_version)  # An older node cannot explain this.
         for _ in range(_MAX_ATTEMPT_COUNT):
             if await client.commit_record(msgspec.structs.replace(record, revision=revision)):
@@ -35,6 +40,20 @@ async def change_device_labels(client: AdminClient, changes: Mapping[str, LabelS
                 "another administrator may be changing them"
             )
         revision += 1
+
+
+async def _validate_result(
+    client: AdminClient, catalog: LabelCatalog, label_records: Sequence[LabelRecord]
+) -> None:
+    """Raise InputError, before any record is logged, if all of them would exceed a limit."""
+    counts = catalog.count_sets()
+    for record in label_records:
+        body = msgspec.structs.replace(record, is_partial=True)
+        changes = await client.request_json(
+            "POST", "label-counts", list[tuple[LabelSet, int]], body
+        )
+        counts.update(dict(changes))
+    validate_label_sets([labels for labels, count in counts.items() if labels and count > 0])
 
 
 async def promote_version(

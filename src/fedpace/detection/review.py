@@ -106,16 +106,11 @@ def _measure_reach(state: LedgerState, trial: Comparison, fleet: FleetView) -> _
     )
 
 
-def _list_omitted_selectors(metadata: Metadata) -> tuple[tuple[str, ...], tuple[str, ...]]:
-    """Return the stages that bias a trial's sample, and then those and the exclusions.
-
-    A stage without labels removes a random share of the devices.
-    """
-    if metadata.format_version < 5:
-        return (), ()
-    reached = release.stages if (release := metadata.channels.release) else []
-    stages = tuple(text for text in reached if parse_selector(text).labels)
-    return stages, (*stages, *metadata.settings.jobs.excluded)
+def _list_biasing_stages(metadata: Metadata) -> tuple[str, ...]:
+    """A stage without labels removes only a random share of the devices from a trial."""
+    if metadata.format_version < 5 or (release := metadata.channels.release) is None:
+        return ()
+    return tuple(text for text in release.stages if parse_selector(text).labels)
 
 
 class _MetricsReviewer:
@@ -126,7 +121,7 @@ class _MetricsReviewer:
         self._settings, now_seconds = state.settings.detection, state.time_seconds
         sample = select_sample(state.metadata.serving, trial, fleet, now_seconds, Coverage.ALL)
         self._response_count = len(sample.responses)
-        self._canary_stages, self._omitted = _list_omitted_selectors(state.metadata)
+        self._canary_stages = _list_biasing_stages(state.metadata)
         mean_weight = math.fsum(item.weight for item in sample.responses) / (
             self._response_count or 1
         )
@@ -186,7 +181,8 @@ class _MetricsReviewer:
         return bool(settings.false_alarm_rate) and (
             threshold is None
             or threshold.false_alarm_rate != settings.false_alarm_rate
-            or not set(threshold.omitted) <= set(self._omitted)
+            or not set(threshold.omitted) <= set(self._canary_stages)
+            or threshold.trial < metadata.detection.first_complete_trial
             or (
                 metadata.time_seconds - threshold.time_seconds >= settings.refresh_seconds
                 and not self._canary_stages
@@ -252,10 +248,17 @@ class _MetricsReviewer:
         )
         if is_precise and self._is_settled:
             counts = quantile.device_count, quantile.outlier_count
-            origin = self._state.time_seconds, self._omitted
-            return _Calibration(
-                Threshold(quantile.score, quantile.alarm_bin, rate, error, *counts, *origin)
+            threshold = Threshold(
+                quantile.score,
+                quantile.alarm_bin,
+                rate,
+                error,
+                *counts,
+                time_seconds=self._state.time_seconds,
+                omitted=self._canary_stages,
+                trial=self._trial.number if self._state.format_version >= 5 else 0,
             )
+            return _Calibration(threshold)
         if is_precise:
             return _Calibration(request_limit=0)
         score_count = _count_normal_scores(reports)

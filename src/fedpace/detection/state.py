@@ -17,7 +17,8 @@ class Threshold(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     device_count: int
     outlier_count: int  # Further devices, whose scores were ignored.
     time_seconds: float
-    omitted: tuple[str, ...] = ()  # From format 5 on: selectors of devices that took no part.
+    omitted: tuple[str, ...] = ()  # From format 5 on: the canary's stages that took no part.
+    trial: int = 0  # From format 5 on: the number of its trial.
 
 
 class MetricSums(msgspec.Struct, forbid_unknown_fields=True, omit_defaults=True):
@@ -50,6 +51,9 @@ class ModelResult(msgspec.Struct, forbid_unknown_fields=True):
 
 class Detection(msgspec.Struct, forbid_unknown_fields=True):
     results: dict[str, ModelResult] = {}  # By hexadecimal digest; the last validated are last.
+    # From format 5 on; see `fedpace.detection.returns`.
+    first_complete_trial: int = 0
+    returned_count: int = 0  # The devices since that was last raised.
 
     def find_result(self, digest: bytes) -> ModelResult | None:
         return self.results.get(digest.hex())

@@ -14,6 +14,7 @@ No device gets a lower version, even without any state of its own, because:
 
 import msgspec
 
+from fedpace.detection import returns
 from fedpace.errors import InputError
 from fedpace.ledger.records import ChannelRecord, StoredWeights, VersionEntry
 from fedpace.ledger.settings import Settings
@@ -91,6 +92,7 @@ def observe_settings(state: LedgerState, previous: Settings) -> None:
     metadata, channels = state.metadata, state.metadata.channels
     if metadata.format_version >= 5:
         _convert_offers(metadata)
+        returns.observe_settings(state, previous)
         if approvals.are_limits_stricter(metadata.settings, previous):
             channels.accepted = None
         ratio = metadata.settings.validation.max_regression_ratio

@@ -12,7 +12,7 @@ from numpy.typing import NDArray
 from fedpace.ledger.rows import Rows
 from fedpace.ledger.state import LedgerState
 from fedpace.rollout.label_table import SHARD_COUNT
-from fedpace.rollout.membership import compute_shares, is_excluded
+from fedpace.rollout.membership import find_excluded_sets, is_excluded
 from fedpace.serving.census import panel
 
 
@@ -27,9 +27,9 @@ def find_excluded_updates(state: LedgerState, rows: Rows) -> NDArray[np.bool_]:
 def update_census(state: LedgerState, shard_indexes: Iterable[int] = range(SHARD_COUNT)) -> None:
     """Remove the excluded devices of these label shards from the panel."""
     metadata = state.metadata
-    if not (selectors := metadata.settings.jobs.excluded):
+    if not metadata.settings.jobs.excluded:
         return
-    is_set_excluded = compute_shares(metadata, selectors) > 0
+    is_set_excluded = find_excluded_sets(state)
     # The panel lacks the part of a key that selects its shard.
     keys = panel.get_rows(metadata.census)["key"].copy()
     is_removed = np.zeros(len(keys), np.bool_)

@@ -1,12 +1,12 @@
 """Builds, checks and applies the records that change devices' labels."""
 
-from collections import Counter
 from collections.abc import Collection, Iterator, Mapping
 from typing import NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
+from fedpace.detection.returns import record_returns
 from fedpace.errors import InputError
 from fedpace.ledger.devices import compute_device_keys
 from fedpace.ledger.key_index import IntegerColumn
@@ -23,7 +23,7 @@ from fedpace.protocol.labels import (
 from fedpace.rollout.exclusion import update_census
 from fedpace.rollout.failures import discard_unused_labels
 from fedpace.rollout.label_table import LABEL_DTYPE, SHARD_COUNT, encode_shard
-from fedpace.rollout.membership import compute_release_tags
+from fedpace.rollout.membership import compute_release_tags, find_excluded_sets
 from fedpace.rollout.stage_trials import update_trial
 from fedpace.rollout.state import LabelCatalog
 
@@ -83,12 +83,22 @@ def validate_label_record(state: LedgerState, record: LabelRecord) -> None:
     """Raise InputError if `record` is malformed, or would take the fleet past a limit."""
     for change in record.changes[:MAX_RECORD_CHANGE_COUNT]:
         # Not in the state machine, since the normal form depends on Python's Unicode tables.
-        if len(change) > MAX_NAME_COUNT or change != tuple(map(parse_label, change)):
+        is_removal = all(label.endswith("=") for label in change)  # Of an incomplete change too.
+        if len(change) > (1 + is_removal) * MAX_NAME_COUNT or change != tuple(
+            map(parse_label, change)
+        ):
             raise InputError(
                 f"a change must have at most {MAX_NAME_COUNT} labels in normal form, "
                 f"got {change!r:.200}"
             )
     _plan_changes(state, record)
+
+
+def count_set_changes(state: LedgerState, record: LabelRecord) -> list[tuple[LabelSet, int]]:
+    """Return by how many devices `record` would change each label set."""
+    counts = _plan_changes(state, record).catalog.count_sets()
+    counts.subtract(state.metadata.labels.count_sets())
+    return [(labels, count) for labels, count in counts.items() if count]
 
 
 def has_changes(state: LedgerState, record: LabelRecord) -> bool:
@@ -112,11 +122,14 @@ def apply_label_record(state: LedgerState, record: LabelRecord) -> bool:
         return False
     rows, start = np.concatenate([change.previous for change in plan.shard_changes]), 0
     rows["release_tag"] = compute_release_tags(state.metadata, rows)
+    was_excluded = find_excluded_sets(state)[rows["set_index"]]
     rows["set_index"] = plan.set_indexes
     for change in plan.shard_changes:
         _store_rows(state, change, rows[start : start + len(change.previous)])
         start += len(change.previous)
     state.metadata.labels = plan.catalog
+    is_returned = was_excluded & ~find_excluded_sets(state)[plan.set_indexes]
+    record_returns(state, int(np.count_nonzero(is_returned)))
     update_census(state, [change.shard_index for change in plan.shard_changes])
     update_trial(state)
     discard_unused_labels(state.metadata)
@@ -152,7 +165,7 @@ def _plan_changes(state: LedgerState, record: LabelRecord) -> _Plan:
         return_inverse=True,
         return_counts=True,
     )
-    counts = Counter(dict(zip(catalog.label_sets, catalog.device_counts, strict=True)))
+    counts = catalog.count_sets()
     results = []
     for pair, count in zip(pairs.tolist(), pair_counts.tolist(), strict=True):
         set_index, change_index = divmod(pair, len(record.changes))
@@ -160,7 +173,7 @@ def _plan_changes(state: LedgerState, record: LabelRecord) -> _Plan:
         counts[catalog.label_sets[set_index]] -= count
         counts[results[-1]] += count
     used_counts = {labels: count for labels, count in counts.items() if labels and count}
-    if any(results):  # A device's labels can be cleared even while a change is incomplete.
+    if used_counts.keys() - set(catalog.label_sets):  # An incomplete change blocks only new sets.
         _validate_limits(catalog, used_counts, is_partial=record.is_partial)
     catalog = _update_catalog(catalog, used_counts)
     indexes = {labels: index for index, labels in enumerate(catalog.label_sets) if labels}

@@ -84,6 +84,11 @@ def is_excluded(state: LedgerState, key: DeviceKey) -> bool:
     return bool(selectors) and is_selected(state, selectors, key)
 
 
+def find_excluded_sets(state: LedgerState) -> NDArray[np.bool_]:
+    """Return which of the catalog's label sets `jobs.excluded` selects."""
+    return compute_shares(state.metadata, state.settings.jobs.excluded) > 0
+
+
 def can_validate_for_gate(state: LedgerState, device_id: str) -> bool:
     """A device compares a candidate with its own version, and the gate needs the stable one."""
     if state.metadata.channels.release is None and not state.metadata.settings.jobs.excluded:

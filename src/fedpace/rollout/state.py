@@ -1,5 +1,6 @@
 """The stored state of labels, channels and job control. All of it exists from format 4 on."""
 
+from collections import Counter
 from typing import NamedTuple
 
 import msgspec
@@ -18,6 +19,9 @@ class LabelCatalog(msgspec.Struct, forbid_unknown_fields=True):
     revision: int = 0  # The number of valid LabelRecords.
     label_sets: list[LabelSet] = msgspec.field(default_factory=lambda: [()])
     device_counts: list[int] = msgspec.field(default_factory=lambda: [0])
+
+    def count_sets(self) -> Counter[LabelSet]:
+        return Counter(dict(zip(self.label_sets, self.device_counts, strict=True)))
 
     def count_devices(self) -> dict[str, int]:
         """Return the number of devices with each label, sorted by label."""

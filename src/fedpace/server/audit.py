@@ -51,6 +51,10 @@ class AuditLog:
         if not self._is_recent(key := (actor, "history", "")):
             await self._log_read(actor, "history", "stored data", key)
 
+    async def log_label_read(self, actor: str) -> None:
+        if not self._is_recent(key := (actor, "history", "labels")):
+            await self._log_read(actor, "history", "labels", key)
+
     def _is_enabled(self) -> bool:
         return self._replica.state.format_version >= records.AUDIT_FORMAT_VERSION
 

@@ -1,4 +1,4 @@
-"""The administration endpoints for a rollback, the channels, and the detection of an old copy."""
+"""The administration endpoints for rollbacks, channels, labels and the check for an old copy."""
 
 import time
 from functools import partial
@@ -8,14 +8,15 @@ import msgspec
 from fedpace.detection.results import lacks_threshold
 from fedpace.errors import InputError, UnavailableError
 from fedpace.ledger.machine import is_restorable
-from fedpace.ledger.records import RollbackRecord, StoredWeights, VersionEntry
+from fedpace.ledger.records import LabelRecord, RollbackRecord, StoredWeights, VersionEntry
+from fedpace.log.ledger_log import MAX_RECORD_BYTES
 from fedpace.protocol.admin_messages import (
     RollbackRequest,
     RollbackResult,
 )
 from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.protocol.rollout_status import ChannelRequest
-from fedpace.rollout import channels
+from fedpace.rollout import channels, labels
 from fedpace.server.api.admin import authorize_administrator, run_command
 from fedpace.server.api.command_outcomes import build_channel_command, build_rollback_command
 from fedpace.server.api.late_steps import ROUTINE_CHANNEL_ACTIONS
@@ -37,6 +38,7 @@ class OperationsApi:
         return [
             Route("rollback", f"{prefix}/rollback", {"POST": self._roll_back}),
             Route("channels", f"{prefix}/channels", {"POST": self._change_channels}),
+            Route("label_counts", f"{prefix}/label-counts", {"POST": self._count_label_changes}),
             Route("position", f"{prefix}/position", {"POST": self._check_position}),
         ]
 
@@ -46,6 +48,14 @@ class OperationsApi:
             raise RefusedError(Reason.NOT_FOUND, "only an embedded node can be an old copy")
         recorded = (await request.read_json(PositionRequest)).recorded
         return build_json_response(self._services.stale_data_guard.check_position(recorded))
+
+    async def _count_label_changes(self, request: Request) -> Response:
+        """It changes nothing, but shows the labels of the record's devices."""
+        actor = await authorize_administrator(self._services, request)
+        record = await request.read_json(LabelRecord, MAX_RECORD_BYTES)
+        await self._services.audit_log.log_label_read(actor)
+        labels.validate_label_record(self._replica.state, record)
+        return build_json_response(labels.count_set_changes(self._replica.state, record))
 
     async def _roll_back(self, request: Request) -> Response:
         actor = await authorize_administrator(self._services, request)
