@@ -92,6 +92,21 @@ def test_late_reports_reopen_a_stage_that_has_passed():
     assert apply_due_record(coordinator, STAGE_SECONDS) == "abort"
 
 
+@pytest.mark.parametrize(
+    ("validator_count", "loss", "expected_action"),
+    [(100, 1.5, "promote"), (100, 1.6, "abort"), (20, 1.5, None)],
+)
+def test_unclear_stage_ends_once_its_validators_are_exhausted(
+    validator_count, loss, expected_action
+):
+    coordinator = start_release()
+    names = sorted(set(NORTH) - list_canary_devices(coordinator.state))[:validator_count]
+    collect_reports(coordinator, lambda index: 0.5 if index % 2 else loss, names)
+    assert apply_due_record(coordinator, STAGE_SECONDS) is None
+    interval_seconds = coordinator.state.settings.validation.maximum_interval_seconds
+    assert apply_due_record(coordinator, interval_seconds) == expected_action
+
+
 def test_upgrade_discards_the_verdict_of_the_earlier_estimator():
     coordinator = start_release(format_version=4)
     state = coordinator.state

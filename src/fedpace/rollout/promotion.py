@@ -35,20 +35,21 @@ def review_release(metadata: Metadata, release: Release, now_seconds: float) -> 
     # The stage's own reports can stand in for the gate's.
     if not trial.required_count and approvals.lacks_trial_approval(metadata, release.offer):
         return Review("abort", "the gate in force has not accepted it")
-    explanation = _explain_trial(trial)
-    if trial.is_worse is None:
+    is_worse = stage_trials.find_verdict(metadata, trial, now_seconds)
+    explanation = _explain_trial(trial, is_decided=is_worse is not None)
+    if is_worse is None:
         return Review(None, explanation)
-    if trial.is_final or (trial.is_worse and metadata.format_version < 5):
+    if trial.is_final or (is_worse and metadata.format_version < 5):
         return Review("abort", explanation)
     if (seconds := release.stage_time_seconds + settings.stage_seconds - now_seconds) > 0:
         return Review(None, f"{explanation}; the stage lasts another {seconds:,.0f} s")
-    return Review("abort" if trial.is_worse else "promote", explanation)
+    return Review("abort" if is_worse else "promote", explanation)
 
 
-def _explain_trial(trial: StageTrial) -> str:
+def _explain_trial(trial: StageTrial, *, is_decided: bool) -> str:
     devices = f"devices of {trial.stage}" if trial.stage else "other devices"
     count = trial.count_reports()
-    if trial.is_worse is None:
+    if not is_decided:
         text = f"{count} of {min(trial.required_count, trial.max_report_count)} {devices}"
         unusable_count = max(len(trial.losses) - count, 0)
         suffix = f", and {unusable_count} more had unusable losses" if unusable_count else ""

@@ -60,7 +60,7 @@ def review_trial(trial: StageTrial, settings: Settings) -> None:
     if estimate is None:
         trial.is_worse = False
         return
-    is_worse = estimate.has_failures or estimate.change > tolerance
+    is_worse = shows_harm(estimate, settings)
     is_decided = count >= max_count or (
         estimate.has_failures
         or (
@@ -74,6 +74,10 @@ def review_trial(trial: StageTrial, settings: Settings) -> None:
         trial.is_worse = is_worse
         is_complete = len(trial.losses) == asked_count == trial.device_count
         trial.is_final = is_worse and (is_decided or is_complete)
+
+
+def shows_harm(estimate: StageEstimate, settings: Settings) -> bool:
+    return estimate.has_failures or estimate.change > settings.validation.max_regression_ratio
 
 
 def _is_usable(served_loss: float, candidate_loss: float) -> bool:

@@ -140,6 +140,18 @@ def apply_report(metadata: Metadata, record: ValidationReportRecord) -> bool:
     return True
 
 
+def find_verdict(metadata: Metadata, trial: StageTrial, now_seconds: float) -> bool | None:
+    """Return `is_worse`, or what the estimate shows once the stage has no further validators."""
+    if trial.is_worse is not None or trial.estimate is None:
+        return trial.is_worse
+    is_expired = trial.number != trial.first_number or _is_number_expired(
+        metadata, trial, now_seconds
+    )
+    if is_expired and trial.count_reports() >= metadata.settings.rollout.report_count:
+        return stage_review.shows_harm(trial.estimate, metadata.settings)
+    return None
+
+
 def get_estimate(trial: StageTrial) -> StageEstimate | None:
     return trial.estimate or stage_review_format_4.estimate_change(trial)
 
