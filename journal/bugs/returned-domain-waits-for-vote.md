@@ -20,7 +20,7 @@ The successor had to answer for `rebuild_after_seconds`, times four for each rem
 
 A link that fails every five minutes still gets its vote back only twice a day. Another node of the site has its own count. The replaced voter's removals used to count always, to slow down a successor that never joins, so every successful move delayed the next. Moves now have their own count for each domain, which ends once that domain has had a voter. The first attempt inferred a failed move from the last removed voter instead. An independent tester (a model) showed that brief pauses in another site then delayed the vote by minutes.
 
-`node wait` also waits until three nodes vote, in as many domains as exist. With two domains, no placement makes stopping the single voter harmless, so it does not wait for one.
+`node wait` also waits until three nodes vote, in as many domains as exist. With two domains, no placement makes stopping the single voter harmless, so it does not wait for one. At first it did so only if a new field in the status said that votes can move. An independent tester (a model) showed that it then ignored the votes during the upgrade from 0.4.0, so it now reads the roster's epoch.
 
 ## Results
 

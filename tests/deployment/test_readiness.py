@@ -11,6 +11,7 @@ from fedpace.deployment import readiness
 from fedpace.deployment.connection import Connection
 from fedpace.deployment.sources import call_admin_api
 from fedpace.errors import FedpaceError, UnavailableError
+from fedpace.log.etcd.roster import FIXED_EPOCH
 from fedpace.protocol.admin_messages import NodeStatus
 from fedpace.protocol.storage_status import StorageStatus
 from tests.support.installations import run_fedpace
@@ -26,7 +27,7 @@ def scan_scopes() -> list[str]:
 
 @pytest.fixture
 def redundancy() -> SimpleNamespace:
-    return SimpleNamespace(absent_nodes=[], lost_domains=[], voters=[], can_move_votes=True)
+    return SimpleNamespace(absent_nodes=[], lost_domains=[])
 
 
 @pytest.fixture
@@ -97,10 +98,11 @@ async def test_wait_lasts_until_the_votes_have_moved(node, redundancy, layout, e
     """Each letter is the domain of a node, in upper case on a voter."""
     redundancy.node_domains = {f"n{index}": item.lower() for index, item in enumerate(layout)}
     redundancy.voters = [f"n{index}" for index, item in enumerate(layout) if item.isupper()]
+    node.roster = 2, redundancy.voters
     if expected_problem:
         with pytest.raises(UnavailableError, match=expected_problem):
             await readiness.wait_for_redundancy(_CONNECTION, 0)
-        redundancy.can_move_votes = False
+        node.roster = FIXED_EPOCH, redundancy.voters
     await readiness.wait_for_redundancy(_CONNECTION, 0)
 
 

@@ -9,6 +9,7 @@ from fedpace.deployment.connection import Connection
 from fedpace.deployment.sources import create_admin_client
 from fedpace.errors import UnavailableError
 from fedpace.ledger.records import VOTER_COUNT
+from fedpace.log.etcd.roster import FIXED_EPOCH
 from fedpace.protocol.admin_messages import NodeStatus
 from fedpace.protocol.storage_status import RedundancyStatus, ScanScope
 
@@ -76,7 +77,10 @@ class _RedundancyCheck:
         ]
         problems += [f"{name} is logged as absent" for name in absent_names if name in nodes]
         problems += [f"domain {domain} is declared lost" for domain in lost_domains]
-        if self._ignored_name is None and status.redundancy and not problems:
+        can_move_votes = any(
+            node.roster and node.roster[0] != FIXED_EPOCH for node in nodes.values()
+        )
+        if self._ignored_name is None and status.redundancy and can_move_votes and not problems:
             problems += _list_pending_voter_changes(status.redundancy)
         # Two voters that commit only through the third have no quorum once it stops.
         return nodes, problems or [
@@ -106,9 +110,7 @@ class _RedundancyCheck:
 
 def _list_pending_voter_changes(redundancy: RedundancyStatus) -> list[str]:
     """Two nodes vote during a change, and before it, uploads may need a single voter."""
-    if not (redundancy.can_move_votes and (names := redundancy.voters)):
-        return []
-    if len(names) < VOTER_COUNT:
+    if len(names := redundancy.voters) < VOTER_COUNT:
         return [f"only {' and '.join(names)} vote"]
     domains = set(redundancy.node_domains.values())
     voter_domains = {redundancy.node_domains.get(name) for name in names}

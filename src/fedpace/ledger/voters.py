@@ -8,10 +8,12 @@ from fedpace.ledger.failure_domains import FailureDomains
 from fedpace.ledger.records import VOTER_COUNT, VoterRecord
 from fedpace.ledger.state import Metadata
 
+VOTER_FORMAT_VERSION = 4
+
 
 def can_change_voters(metadata: Metadata) -> bool:
     """Return whether every member can read VoterRecord and the state of the voters in etcd."""
-    return metadata.format_version >= 4
+    return metadata.format_version >= VOTER_FORMAT_VERSION
 
 
 def is_minority_voter_required(metadata: Metadata, domains: FailureDomains) -> bool:

@@ -24,7 +24,6 @@ class RedundancyStatus(msgspec.Struct, frozen=True, kw_only=True):
     copy_counts: CopyCounts | None  # None: every node has its copies, or no count has finished.
     # The nodes that a cold start needs: three, or two until an absent voter is replaced.
     voters: list[str] = []
-    can_move_votes: bool = False  # False before format 4, and on a node of release 0.4.0.
 
 
 class StorageStatus(msgspec.Struct, kw_only=True):

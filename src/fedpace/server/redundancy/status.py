@@ -8,7 +8,7 @@ from fedpace.ledger.absences import list_absent_nodes
 from fedpace.ledger.failure_domains import FailureDomains, LossOutcome
 from fedpace.ledger.records import Member
 from fedpace.ledger.state import Metadata
-from fedpace.ledger.voters import can_change_voters, is_minority_voter_required
+from fedpace.ledger.voters import is_minority_voter_required
 from fedpace.protocol.admin_messages import NodeStatus, Problem
 from fedpace.protocol.storage_status import CopyCounts, RedundancyStatus
 
@@ -62,7 +62,6 @@ def summarize_redundancy(metadata: Metadata, nodes: _Nodes) -> RedundancyStatus:
         absent_nodes=list_absent_nodes(metadata),
         copy_counts=_select_copy_counts(metadata, nodes),
         voters=max(rosters, default=(0, []))[1],
-        can_move_votes=can_change_voters(metadata),
     )
 
 

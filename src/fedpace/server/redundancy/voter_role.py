@@ -3,7 +3,8 @@
 import asyncio
 from collections.abc import Callable
 
-from fedpace.ledger.records import FORMAT_VERSION, Member, VoterRecord, encode_record
+from fedpace.ledger.records import Member, VoterRecord, encode_record
+from fedpace.ledger.voters import VOTER_FORMAT_VERSION
 from fedpace.log.etcd.directory import MemberDirectory
 from fedpace.log.etcd.log import EtcdLog
 from fedpace.log.etcd.roster import Roster, read_roster_file
@@ -36,9 +37,12 @@ def create_supervisor(
         peer_client.identity.set_members(voters)
 
     async def announce_roster(roster: Roster, time_seconds: float) -> None:
-        """It appends without the replica, so that a rejoin does not wait for a snapshot."""
+        """It appends without the replica, so that a rejoin does not wait for a snapshot.
+
+        The ledger's format is therefore unknown, and the record has the oldest possible one.
+        """
         record = VoterRecord(roster.epoch, list(roster.voters), event_time_seconds=time_seconds)
-        await log.append_record(encode_record(record, FORMAT_VERSION))
+        await log.append_record(encode_record(record, VOTER_FORMAT_VERSION))
 
     log.share_records(peer_server, peer_client)
     return EtcdSupervisor(
