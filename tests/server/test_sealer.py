@@ -11,6 +11,7 @@ from fedpace.ledger.records import RefusalRecord, Seal, encode_value
 from fedpace.ledger.settings import RetentionSettings, Settings
 from fedpace.server.publication.sealer import Sealer, compute_seal_threshold
 from tests.support.core import MemoryCoordinator
+from tests.support.rollout import change_channels
 
 MIB = 1 << 20
 
@@ -122,18 +123,20 @@ async def test_early_seal_needs_more_payloads_than_its_policy_state(
     assert node.read_count == int(is_due)
 
 
-@pytest.mark.parametrize("has_upload", [False, True])
-async def test_erasure_seals_again_only_for_data_that_expires(has_upload):
+@pytest.mark.parametrize("change", [None, "upload", "unpin"])
+async def test_erasure_seals_again_only_for_data_that_expires(change):
     node = DeletedPolicyState()
     node.coordinator.publish_version()
     metadata, sealed_count = node.state.metadata, len(node.coordinator.log)
     metadata.settings = Settings(retention=RetentionSettings(erase_after_days=30))
     metadata.seals = [msgspec.structs.replace(metadata.seals[0], sequence=sealed_count, version=2)]
     node.coordinator.apply_record(RefusalRecord("first", 1, 10.0, 1, {"overloaded": 1}, {}))
-    if has_upload:
+    if change == "upload":
         node.coordinator.upload_updates(("third", 2, 1))
+    elif change:  # It has no extent, but can end the use of a model.
+        change_channels(node.coordinator, change)
     unsealed_records = node.get_unsealed_records()[sealed_count:]
     node.unsealed_bytes, node.get_unsealed_records = 100, lambda: unsealed_records
     with suppress(CorruptionError):
         await Sealer(node, node, None).seal_if_due()
-    assert node.read_count == has_upload
+    assert node.read_count == bool(change)

@@ -18,8 +18,9 @@ from fedpace.extents.retried_appends import RetriedAppends
 from fedpace.extents.store import ExtentStore
 from fedpace.history.seal_index import open_seal_index
 from fedpace.history.sealing import SealContents, build_manifest, capture_seal_contents, write_seal
+from fedpace.ledger import records
 from fedpace.ledger.clock import get_erasure_interval
-from fedpace.ledger.records import Extent, LabelRecord, SealRecord, decode_record
+from fedpace.ledger.records import Extent, SealRecord, decode_record
 from fedpace.ledger.state import LedgerState
 from fedpace.model.encoding import get_max_payload_length
 from fedpace.runtime.failpoints import reach_failpoint
@@ -54,6 +55,23 @@ _MAX_UNSEALED_SECONDS = 86400.0
 # Above the delay after a failed seal, and below the time after which a standby takes over.
 _MAX_PUBLICATION_DELAY_SECONDS = 4.0
 _SUSPENDED_POLL_SECONDS = 1.0
+# These continue without uploads, and neither add stored data nor end a model's use.
+_IDLE_RECORD_TYPES = (
+    records.ClockRecord,
+    records.ErasureClockRecord,
+    records.SealRecord,
+    records.CloseRecord,
+    records.ArchiveRecord,
+    records.PruneRecord,
+    records.EraseRecord,
+    records.ArchiveErasureRecord,
+    records.RefusalRecord,
+    records.PresenceRecord,
+    records.FailureRecord,
+    records.JobRecord,
+    records.JobBatchRecord,
+    records.ReadRecord,
+)
 
 _logger = structlog.get_logger()
 
@@ -228,10 +246,9 @@ class Sealer:
 
     def _has_expiring_records(self) -> bool:
         """An idle ledger still logs clock readings, but another snapshot would erase nothing."""
-        return any(
-            isinstance(record, LabelRecord) or record.get_extents()
-            for record in (decode_record(data) for _, data in self._replica.get_unsealed_records())
-            if not isinstance(record, SealRecord)
+        return not all(
+            isinstance(decode_record(data), _IDLE_RECORD_TYPES)
+            for _, data in self._replica.get_unsealed_records()
         )
 
     def _is_seal_due(self) -> bool:
