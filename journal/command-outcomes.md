@@ -16,4 +16,5 @@ Exactly one valid record has a given `control_epoch`, or for labels a given `rev
 - Two identical commands with the same token and the same `control_epoch` cannot be told from a retry. Both succeed, with one effect and one entry.
 - A revocation has no epoch, and its second copy changes nothing. The audit lists only the first copy of an actor's identical record within ten minutes, which also corrects histories of 0.4.0.
 - An `unpin` that is overtaken by a new pin fails. Removing that pin would be a valid order of two concurrent commands, but its operator never saw it.
+- A command of 0.4.0 ignores the node's answer and reads the state, so it can still repeat its effect, also on new nodes.
 - A node of 0.4.0 still answers a retry with "not valid". Until the upgrade ends, a command that reaches one can be applied again after an opposite command. `unpin` cannot.

@@ -2,6 +2,7 @@
 
 import asyncio
 import itertools
+from contextlib import suppress
 
 import msgspec
 import pytest
@@ -13,7 +14,8 @@ from fedpace.errors import FedpaceError
 from fedpace.history.audit import iterate_attributions
 from fedpace.history.reader import History, HistorySource
 from fedpace.ledger import records
-from fedpace.protocol.tokens import Role
+from fedpace.protocol.reasons import RefusedError
+from fedpace.protocol.tokens import REVOCATION_PREFIX, Role
 from tests.support.traffic import FAST_SETTINGS, call_admin, upload_and_resolve
 
 _ACTOR_NUMBERS = itertools.count()
@@ -181,6 +183,56 @@ async def test_delayed_command_takes_its_step_at_most_once(
 ):
     outcome = await run_interleaved(connection, command, other_command, is_answer_lost=False)
     assert outcome == (None, expected_actions, bool(expected_actions))
+
+
+@pytest.mark.parametrize("other_arguments", [{"stage": "90%"}, {"version": 1, "stage": "10%"}])
+async def test_other_promotion_with_the_same_token_confirms_nothing(connection, other_arguments):
+    async with create_admin_client(connection) as client, create_admin_client(connection) as other:
+        other.connection, request_json, answers = connection, client.request_json, []
+        version = await other.roll_back(0)
+        await publish_versions(other, 2)
+        arguments = other_arguments | {"version": version + other_arguments.get("version", 2)}
+
+        async def delay_request(method, *items):
+            if method == "POST" and not answers:
+                await promote_version(other, **arguments)
+                answers.append(await request_json(method, *items))
+                return answers[0]
+            return await request_json(method, *items)
+
+        client.request_json = delay_request
+        with suppress(FedpaceError):
+            await promote_version(client)
+    assert not answers[0].is_valid
+
+
+async def test_delayed_promotion_needs_an_acceptance_that_still_holds(connection):
+    async with create_admin_client(connection) as client:
+        client.connection = connection
+        await client.roll_back(0)
+        await publish_versions(client, 1)
+    error, *effects = await run_interleaved(
+        connection, promote_version, lambda client: client.unpin_model(), is_answer_lost=False
+    )
+    assert ("no version waits" in str(error), effects) == (True, [[], False])
+
+
+async def test_retry_of_a_self_revocation_is_confirmed_and_permits_nothing_else(connection):
+    def build_revocation(identifier):
+        keys = "administrator:leaver", f"{REVOCATION_PREFIX}{identifier}:administrator:leaver"
+        return records.CredentialsRecord(minimum_generations=dict.fromkeys(keys, 1))
+
+    token, record = connection.issuer.issue_token(Role.ADMINISTRATOR, "leaver"), build_revocation(1)
+    async with create_admin_client(connection, token=token) as client:
+        assert [await client.commit_record(record) for _ in range(2)] == [True, True]
+        for other in [
+            build_revocation(2),
+            records.CredentialsRecord(minimum_generations={"administrator:leaver": 1}),
+            msgspec.structs.replace(record, current_key_id=1),
+            records.PauseRecord(0, True),
+        ]:
+            with pytest.raises(RefusedError, match="revoked"):
+                await client.commit_record(other)
 
 
 async def test_audit_lists_only_the_first_copy_of_a_repeated_record():

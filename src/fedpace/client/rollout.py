@@ -11,6 +11,7 @@ from fedpace.ledger.state import Metadata
 from fedpace.protocol.labels import LabelSet, unify_spellings, validate_label_sets
 from fedpace.protocol.rollout_status import ChannelRequest
 from fedpace.rollout.labels import build_label_records
+from fedpace.rollout.stage_trials import get_next_stage
 from fedpace.rollout.state import LabelCatalog
 
 _MAX_ATTEMPT_COUNT = 10
@@ -71,7 +72,6 @@ async def promote_version(
             first = metadata
             if version is None and first.channels.release is not None:
                 version = first.channels.release.offer.version
-        # Without a release, the node selects the accepted version, which can change at any time.
         accepted = first.channels.accepted
         target_version = accepted.version if version is None and accepted else version
         stages = _list_stages(metadata, target_version)
@@ -86,8 +86,13 @@ async def promote_version(
                 "another change of the served versions overtook the promotion; check "
                 "`fedpace rollout status` before repeating it"
             )
+        # With the defaults resolved, a node can tell this request's record from another's.
+        if version is None:  # A change since the first attempt may have withdrawn the acceptance.
+            accepted = metadata.channels.accepted
+            target_version = None if accepted is None else accepted.version
+        next_stage = get_next_stage(metadata) if stage is None else stage
         return ChannelRequest(
-            metadata.control_epoch, "promote", metadata.pin is not None, version, stage
+            metadata.control_epoch, "promote", metadata.pin is not None, target_version, next_stage
         )
 
     await client.change_metadata(build_request)

@@ -6,6 +6,7 @@ No message repeats any part of a token that has not been verified, or any signat
 import base64
 import functools
 from collections.abc import Mapping
+from contextlib import suppress
 from pathlib import Path
 from typing import Protocol
 
@@ -104,6 +105,14 @@ class Authenticator:
                 Reason.FORBIDDEN, f"this endpoint needs an {expected} token, got role={role}"
             )
         return subject
+
+    def identify_administrator(self, header: str | None) -> str | None:
+        """Return the subject of an administrator token, even a revoked one. It permits nothing."""
+        with suppress(RefusedError):
+            _check_not_basic(header)
+            claims, subject = self._verify_header(header or "")
+            return subject if claims.role is Role.ADMINISTRATOR else None
+        return None
 
     def _authenticate_header(self, metadata: Revocations, header: str | None) -> tuple[Claims, str]:
         if not header:

@@ -20,7 +20,11 @@ from fedpace.protocol.admin_messages import HistoryPurpose
 from fedpace.protocol.reasons import RefusedError
 from fedpace.protocol.tokens import Role
 from fedpace.rollout.labels import validate_label_record
-from fedpace.server.api.command_outcomes import Command, build_record_command
+from fedpace.server.api.command_outcomes import (
+    Command,
+    build_record_command,
+    is_logged_self_revocation,
+)
 from fedpace.server.api.late_steps import is_routine_change, wait_for_late_step
 from fedpace.server.api.metadata_documents import build_metadata_document
 from fedpace.server.config import validate_member
@@ -124,7 +128,12 @@ class AdminApi:
         return build_json_response(document)
 
     async def _commit_record(self, request: Request) -> Response:
-        actor = await authorize_administrator(self._services, request)
+        try:
+            actor = await authorize_administrator(self._services, request)
+        except RefusedError:
+            if not await is_logged_self_revocation(self._services, request):
+                raise
+            return build_json_response({"is_valid": True})
         record = await request.read_json(_CONTROL_RECORD_TYPE, MAX_RECORD_BYTES)
         command = build_record_command(actor, record, self._replica.state.format_version)
         is_valid = await run_command(

@@ -11,15 +11,20 @@ from typing import NamedTuple
 
 import msgspec
 
-from fedpace.errors import UnavailableError
+from fedpace.errors import InputError, UnavailableError
 from fedpace.history.reader import capture_history, iterate_record_batches_backward
 from fedpace.ledger import records
 from fedpace.ledger.records import Record, decode_record, decode_value
+from fedpace.ledger.repetitions import is_repetition
 from fedpace.ledger.timeline.state import EventKind
+from fedpace.log.ledger_log import MAX_RECORD_BYTES
 from fedpace.protocol.admin_messages import RollbackRequest
 from fedpace.protocol.labels import parse_selector
+from fedpace.protocol.reasons import RefusedError
 from fedpace.protocol.rollout_status import ChannelRequest
+from fedpace.protocol.tokens import REVOCATION_PREFIX
 from fedpace.server.services import Services
+from fedpace.transport.http.messages import Request
 
 # A command retries for 20 s, in which even the smallest `seal_bytes` gives fewer seals.
 _MAX_SEAL_COUNT = 1000
@@ -119,14 +124,32 @@ def build_channel_command(actor: str, request: ChannelRequest) -> Command:
     def is_own_record(logged: Record) -> bool:
         if not isinstance(logged, records.ChannelRecord) or logged.cause:
             return False  # Only the coordinator's own decisions have a cause.
-        has_default_version = request.version is None and request.action in ("promote", "abort")
-        return (
-            (logged.action, logged.is_pinned) == (request.action, request.is_pinned)
-            and (has_default_version or logged.version == request.version)
-            and (
-                request.stage is None
-                or logged.stage == (request.stage and str(parse_selector(request.stage)))
-            )
+        # A promotion or an abort that leaves a default to the node matches no record, because that
+        # could be another command's. Only commands of release 0.4.0 do so, and read the state.
+        stage = request.stage if request.action == "promote" else ""
+        return (logged.action, logged.is_pinned, logged.version, logged.stage) == (
+            request.action,
+            request.is_pinned,
+            request.version,
+            stage and str(parse_selector(stage)),
         )
 
     return Command(actor, request.control_epoch, is_own_record)
+
+
+async def is_logged_self_revocation(services: Services, request: Request) -> bool:
+    """Return whether a refused request repeats the record that has revoked its token.
+
+    Only its sender knows the revocation's random identifier, so the answer reveals nothing.
+    """
+    subject = services.authenticator.identify_administrator(request.headers.get("authorization"))
+    if subject is None:
+        return False
+    try:
+        record = await request.read_json(records.CredentialsRecord, MAX_RECORD_BYTES)
+    except (InputError, RefusedError):
+        return False
+    return is_repetition(services.replica.state, record) and any(
+        key.startswith(REVOCATION_PREFIX) and key.endswith(f":{subject}") and generation > 0
+        for key, generation in record.minimum_generations.items()
+    )
