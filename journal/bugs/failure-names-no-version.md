@@ -12,19 +12,20 @@ A corrected release that no device had downloaded was aborted, because slow devi
 
 ## Fix
 
-Both clients send `Fedpace-Failed-Version`. For firmware without it, the node takes the lowest of three upper bounds on what the device has been offered:
+Both clients send `Fedpace-Failed-Version`. By default it is the last served model that the process downloaded, even as a candidate.
 
-- Its `Fedpace-Position`, which both released clients send. It now holds the version of the device's own channel instead of the highest served one, so any node can tell, also in a later stage.
-- Its `Fedpace-Highest-Version`. That alone was not enough, since it includes the training version.
-- On an embedded node, the devices that it has offered the release since the release began.
+For a failure without it, each node remembers the devices that it has offered the current release. The failure is discarded only if all members confirm that they have not. A node that is silent, restarted during the release or runs 0.4.0 cannot, so the failure then counts. Discarding it was rejected: released clients report once, so a broken release would have got through.
 
-Without such evidence the failure counts. Discarding it was rejected: released clients report once, so a restart or a load balancer would have let a broken release through.
+The first fix caused two bugs, which an independent tester (a model) found:
 
-What remains: released firmware that has been offered a release but still runs, and fails on, an earlier model counts against the release. So does firmware without any of these headers on a cluster. Its requests equal those of a device that failed on the release.
+- It took `Fedpace-Position` and `Fedpace-Highest-Version` as upper bounds on what a device had been offered, and a client's restored `inference_version` as the default. After a crash those are lower bounds, so a release that crashed every canary device was promoted.
+- The default ignored a model that the device had downloaded as a candidate and then installed.
+
+What remains: released firmware that has been offered a release but still runs, and fails on, an earlier model counts against the release. Its requests equal those of a device that failed on the release.
 
 ## Cost
 
-During a release, an embedded node keeps a set of up to 250,000 integers. The time was not measured. No format changes.
+During a release, a node keeps a set of up to 250,000 integers, and sends its peers one query at a time for such failures. The time was not measured. No format changes.
 
 ## Test
 

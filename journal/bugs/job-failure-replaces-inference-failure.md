@@ -18,7 +18,7 @@ Sending one code per check-in was rejected: a repeated `inference` would hide th
 
 ## Cost
 
-Two optional headers of up to 150 bytes, only after a failure. `fedpace_client` grows by 16 bytes. Firmware with the released library still overwrites the code.
+Two optional headers of up to 150 bytes, only after a failure. `fedpace_client` grows by 24 bytes. Firmware with the released library still overwrites the code.
 
 ## Test
 

@@ -12,7 +12,7 @@ The ledger counts only accepted updates, with three requests for each.
 
 ## Fix
 
-A node counts each device's jobs that were refused or reported as failed. The cap's reserve, divided among the nodes, covers a month's first ones. After each further one, the device waits until the allowance has grown by a job. That also covers released firmware.
+A node counts each device's jobs that were refused or reported as failed. The cap's reserve, divided among the nodes, covers a month's first ones, and always the very first. Behind a load balancer, each node thus grants one. After each further one, the device waits until the allowance has grown by a job. That also covers released firmware.
 
 Waiting after the very first failure was tried. One job without data then delayed a rollback by a day.
 

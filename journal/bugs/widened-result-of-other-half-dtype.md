@@ -12,7 +12,7 @@ The client inferred each tensor's dtype alone, and tried only the schema's if th
 
 ## Fix
 
-It first infers the network's dtype: the one that most values fit, and to which some value was rounded. A tensor that fits it starts from that rounding of the base. A network in which every value has changed still shows no such evidence.
+It first infers the network's dtype: the one that most values fit, and to which some value was rounded. A tensor that fits it starts from that rounding of the base. A tensor of at least eight values can also show its dtype alone, as a frozen layer in mixed precision does. A network in which every value has changed still shows no such evidence.
 
 ## Cost
 

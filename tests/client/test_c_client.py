@@ -564,6 +564,7 @@ def test_configuration_has_defaults_and_a_failure_is_sent_until_answered(
     assert (values[1:], values[0]) == (expected[1:], pytest.approx(expected[0], rel=1e-5, abs=0))
     requests = result["requests"].split(b"GET ")[1:]
     assert [b"fedpace-failure: inference" in request for request in requests] == [True, True, False]
+    assert b"failed-version" not in result["requests"]  # A later model may have caused a reboot.
     assert all(b"fedpace-features: configuration\r" in request for request in requests)
 
 

@@ -284,3 +284,19 @@ async def test_check_in_names_the_installed_version_unless_a_failure_may_have_re
     check_ins = [item for item in nodes.requests if "check-in" in item.head]
     versions = [item.headers.get("fedpace-installed-version") for item in check_ins]
     assert versions == [None, "1", None, "2"]
+
+
+async def test_default_version_is_the_last_served_download_of_this_process(nodes, create_client):
+    client = create_client(
+        *(format_check_in(**VALIDATION_FIELDS), DOWNLOAD, format_response(200, CANDIDATE)),
+        *[format_check_in(inference_version=6)] * 2,
+        inference_version=4,
+    )
+    client.report_failure("inference")  # A later version than 4 may have caused the restart.
+    check_in = await client.check_in()
+    await client.download_inference_model(check_in)
+    await client.download_candidate_model(check_in)
+    for _ in range(2):  # The first check-in serves the candidate.
+        client.report_failure("inference")
+        await client.check_in()
+    assert [item.get("failed-version") for item in list_failure_headers(nodes)] == [None, "5", "6"]

@@ -140,3 +140,14 @@ def test_network_shows_the_dtype_of_a_tensor_whose_values_all_changed(dtype, sch
     tensors = schema.split_vector(round_to_half(base, dtype) + expected_delta)
     delta = TrainingResult(tensors).compute_delta(schema, base)
     np.testing.assert_array_equal(delta, expected_delta)
+
+
+def test_frozen_layer_shows_a_half_dtype_that_is_neither_the_file_nor_the_majority():
+    schema = ModelSchema(
+        (TensorSpec("frozen", (20,), dtype="float16"), TensorSpec("head", (30,), dtype="float16"))
+    )
+    base = np.random.default_rng(0).normal(size=50).astype(np.float16).astype(np.float32)
+    result = TrainingResult(
+        {"frozen": round_to_half(base[:20], "bfloat16"), "head": base[20:] + 0.01}
+    )
+    assert not result.compute_delta(schema, base)[:20].any()

@@ -34,7 +34,7 @@ async def get_minimum_version(coordinator, installed_version=None):
     headers = {"features": "compact", "highest-version": 0}
     if installed_version is not None:
         headers["installed-version"] = installed_version
-    answer = await Node(coordinator, is_embedded=False).check_in(headers)
+    answer = await Node(coordinator).check_in(headers)
     is_concerned = answer.minimum_inference_version is not None
     assert answer.inference_interval_seconds == (0 if is_concerned else DAY_SECONDS)
     return answer.minimum_inference_version

@@ -2,6 +2,7 @@
 
 import pytest
 
+from fedpace.ledger.cap_budget import compute_failure_delay, divide_cap
 from fedpace.ledger.check_in import compute_wait_seconds
 from fedpace.policy.admission import JobAdmission
 from fedpace.server.failed_jobs import FailedJobs
@@ -26,6 +27,12 @@ def test_second_refused_upload_or_reported_failure_delays_the_next_job(start_clu
         path, headers = f"check-in/{device.path_segment}", {"fedpace-failure": code}
         answers = [device.send_request(path, headers).decode_json() for _ in range(3)]
         assert [answer["action"] for answer in answers] == ["train", action, action]
+
+
+def test_first_failed_job_of_a_month_delays_nothing_in_any_cluster():
+    budget = divide_cap(10_000_000, 200_000, 200_000)
+    delays = [compute_failure_delay(budget, 10_000_000, 440_000, count, 48) for count in (1, 2)]
+    assert delays[0] == 0 < delays[1]
 
 
 @pytest.mark.parametrize("repeats_report", [False, True])

@@ -6,37 +6,55 @@ from unittest.mock import Mock
 import msgspec
 import pytest
 
+from fedpace.ledger.devices import compute_device_key
 from fedpace.ledger.settings import Settings
 from fedpace.protocol.messages import CheckIn
 from fedpace.protocol.reasons import RefusedError
 from fedpace.server.activity import Activity
 from fedpace.server.api.check_in import CheckInService
-from fedpace.server.stale_data.guard import StaleDataGuard
-from fedpace.server.stale_data.positions import PositionSigner
 from fedpace.server.workers.calls import ANSWER_CHECK_IN, CheckInRequest
 from fedpace.transport.channel import Channel
 from tests.support.core import MemoryCoordinator
+from tests.support.installations import run_fedpace
+from tests.support.raw_device import (
+    IMMEDIATE_PUBLICATION,
+    RawDevice,
+    create_payload,
+    get_admin_json,
+)
 from tests.support.rollout import change_channels, change_settings, publish_update, store_labels
+from tests.support.waiting import wait_until
 
 FAILURE = {"failure": "inference"}
 
 
 class Node:
-    def __init__(self, coordinator, *, is_embedded):
-        self._coordinator, self._activity, self._channel = coordinator, Activity(), Channel()
+    """`nodes` are the cluster's, by name. A value of None does not answer."""
+
+    def __init__(self, coordinator, nodes=None, name="first"):
+        self._activity, self._channel = Activity(), Channel()
+        self._nodes = {} if nodes is None else nodes
+        self._nodes[name] = self
         replica = SimpleNamespace(
             state=coordinator.state,
             clock=coordinator,
-            is_embedded=is_embedded,
+            node_name=name,
             needs_read_barrier=lambda: False,
         )
-        guard = StaleDataGuard.__new__(StaleDataGuard)
-        guard._replica, guard._evidence = replica, SimpleNamespace(signer=PositionSigner(b"key"))
-        guard.check_check_in = Mock()
         services = SimpleNamespace(
-            replica=replica, activity=self._activity, rate_limiter=Mock(), stale_data_guard=guard
+            replica=replica, activity=self._activity, rate_limiter=Mock(), stale_data_guard=Mock()
         )
-        CheckInService(services, Mock()).add_handlers(self._channel)
+        service = CheckInService(services, Mock())
+        service.add_handlers(self._channel)
+        self._reports = service.failure_reports
+        self._reports.register_query(self)
+
+    def register_query(self, name, answer_query, *types, timeout_seconds):
+        self.answer_query = answer_query
+        return self.query_members
+
+    async def query_members(self, query):
+        return {name: node and await node.answer_query(query) for name, node in self._nodes.items()}
 
     async def check_in(self, headers):
         headers = {f"fedpace-{name}": str(value) for name, value in headers.items()}
@@ -48,6 +66,8 @@ class Node:
 
     async def is_charged(self, headers):
         await self.check_in(FAILURE | headers)
+        if self._reports._query_task is not None:
+            await self._reports._query_task
         return bool(self.take_record().failed_keys)
 
 
@@ -66,45 +86,63 @@ def start_stage(coordinator, region="north", version=1):
     change_channels(coordinator, "promote", version=version, stage=f"region={region}")
 
 
-@pytest.mark.parametrize("is_embedded", [False, True])
-async def test_failure_counts_only_against_the_version_that_it_names(coordinator, is_embedded):
+async def test_failure_counts_only_against_the_version_that_it_names(coordinator):
+    node = Node(coordinator)
     start_stage(coordinator)
-    node = Node(coordinator, is_embedded=is_embedded)
     results = [await node.is_charged({"failed-version": version}) for version in range(3)]
     assert results == [False, True, False]
 
 
-async def test_position_shows_every_node_whether_the_device_was_offered_the_release(coordinator):
-    first, second = (Node(coordinator, is_embedded=False) for _ in range(2))
-    store_labels(coordinator, {"other": ("region=south",)})
-    start_stage(coordinator, "south")
-    stable_position = (await first.check_in({"position": 0})).position
-    start_stage(coordinator)
-    canary_position = (await first.check_in({"position": 0})).position
-    assert not await second.is_charged({"position": stable_position})
-    assert await second.is_charged({"position": canary_position})
-
-
-async def test_cluster_counts_a_failure_without_evidence_of_its_version(coordinator):
-    node = Node(coordinator, is_embedded=False)
-    start_stage(coordinator, version=2)
-    assert await node.is_charged({})
-    assert await node.is_charged({"highest-version": 2})
-    assert not await node.is_charged({"highest-version": 1})
-
-
-async def test_embedded_node_knows_which_devices_it_has_offered_the_release(coordinator):
-    node = Node(coordinator, is_embedded=True)
+@pytest.mark.parametrize("headers", [{}, {"highest-version": 0}], ids=["none", "restored"])
+async def test_failure_without_a_version_counts_once_the_release_was_offered(coordinator, headers):
+    node = Node(coordinator)
     for _ in range(2):
         publish_update(coordinator)
         start_stage(coordinator, version=coordinator.state.version)
-        assert [await node.is_charged({}) for _ in range(2)] == [False, True]
-        assert await Node(coordinator, is_embedded=True).is_charged({})  # After a restart.
+        assert [await node.is_charged(headers) for _ in range(2)] == [False, True]
+        assert await Node(coordinator).is_charged(headers)  # After a restart.
         change_channels(coordinator, "abort")
 
 
+@pytest.mark.parametrize("peer_state", ["idle", "offered", "silent", "restarted"])
+async def test_failure_is_discarded_only_if_no_peer_can_have_offered_the_release(
+    coordinator, peer_state
+):
+    members, nodes = coordinator.state.metadata.members, {}
+    members["second"] = members["third"] = members["first"]
+    first, second, _ = (Node(coordinator, nodes, name) for name in ("first", "second", "third"))
+    start_stage(coordinator)
+    if peer_state == "offered":
+        await second.check_in({})
+    elif peer_state == "silent":
+        nodes["second"] = None
+    elif peer_state == "restarted":
+        Node(coordinator, nodes, "second")
+    assert await first.is_charged({}) == (peer_state != "idle")
+
+
+def test_real_nodes_answer_each_other(start_cluster):
+    settings = [*IMMEDIATE_PUBLICATION, "rollout.promotion=manual"]
+    cluster = start_cluster(node_count=3, settings=settings)
+    connection = cluster.connection
+    RawDevice(connection).publish_update(create_payload())
+    run_fedpace("rollout", "promote", cluster.directory, 1, "--to", "100%", "--yes")
+    RawDevice(connection, "offered", node_name="node2").check_in()
+    for name in ("new", "offered"):  # The first has been resolved once the second is.
+        RawDevice(connection, name).send_request(
+            f"check-in/{name}", {"fedpace-failure": "inference"}
+        )
+    expected_key = compute_device_key("offered")[0]
+
+    def get_failed_keys():
+        keys = get_admin_json(connection, "metadata")["channels"]["release"]["failed_keys"]
+        return expected_key in keys and keys
+
+    assert wait_until(get_failed_keys) == [expected_key]
+
+
 async def test_further_failures_count_once_each(coordinator):
-    node = Node(coordinator, is_embedded=True)
+    node = Node(coordinator)
     await node.check_in(FAILURE | {"further-failures": "no_data, inference,later_code,no_data"})
     counts = {code: count for label, code, count in node.take_record().counts if not label}
     assert counts == {"inference": 1, "no_data": 1, "other": 1}
@@ -115,8 +153,8 @@ async def test_further_failures_count_once_each(coordinator):
 
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="released firmware names no version")
 async def test_released_firmware_that_has_not_installed_its_offer_is_not_charged(coordinator):
+    node = Node(coordinator)
     start_stage(coordinator)
-    node = Node(coordinator, is_embedded=True)
-    position = (await node.check_in({"position": 0})).position
+    await node.check_in({})
     # It still predicts with version 0, and sends what a device that fails on version 1 sends.
-    assert not await node.is_charged({"position": position})
+    assert not await node.is_charged({})

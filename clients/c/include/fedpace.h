@@ -269,6 +269,7 @@ typedef struct {
     const fedpace_platform *platform;
     uint64_t offered_versions[2];
     uint64_t requested_version; /* Of the last inference download, plus 1. 0: none. */
+    uint64_t candidate_version; /* The same for a candidate. */
     uint64_t failed_version;    /* Of FEDPACE_FAILURE_INFERENCE, plus 1. 0: unknown. */
     uint32_t downloaded_bytes; /* Since the last acknowledged upload. */
     uint32_t host_index;
@@ -309,8 +310,9 @@ fedpace_status fedpace_check_in(fedpace_client *client, fedpace_offer *offer);
 
 /* The next check-in reports each such failure, until one is answered.
  *
- * FEDPACE_FAILURE_INFERENCE refers to `model`. NULL stands for the last inference weights that
- * were passed to fedpace_download(), or for client.installed_versions if that is higher.
+ * FEDPACE_FAILURE_INFERENCE refers to `model`. NULL stands for the last served model that was
+ * passed to fedpace_download(), even as a candidate. Without one, as after a reboot, the failure
+ * counts against any release that the device has been offered.
  */
 void fedpace_report_failure(fedpace_client *client, fedpace_failure failure,
                             const fedpace_model *model);

@@ -47,10 +47,8 @@ void fedpace_report_failure(fedpace_client *client, fedpace_failure failure,
     if (failure == FEDPACE_NO_FAILURE) return;
     client->failure_mask |= (uint8_t)(1u << (get_minimum(failure, FEDPACE_FAILURE_OTHER) - 1));
     if (failure != FEDPACE_FAILURE_INFERENCE) return;
-    const uint64_t installed_version = client->installed_versions[FEDPACE_INFERENCE];
-    uint64_t version = client->requested_version;
-    if (installed_version && installed_version >= version) version = installed_version + 1;
-    if (model) version = model->version + 1;
+    /* Not the version from before a reboot, which a later model may have caused. */
+    const uint64_t version = model ? model->version + 1 : client->requested_version;
     if (version > client->failed_version) client->failed_version = version;
 }
 
@@ -222,6 +220,9 @@ static fedpace_status attempt_check_in(fedpace_client *client, fedpace_offer *of
         /* A download for a validation may pass through spare flash without being installed. */
         client->rollback_download_count = offer->should_validate ? 2 : 1;
         offer->inference_interval_milliseconds = 0;
+    }
+    if (offer->inference.version + 1 == client->candidate_version) { /* It may still be in flash. */
+        client->requested_version = client->candidate_version;
     }
     fedpace_store_position(client, &message);
     client->offered_versions[FEDPACE_TRAINING] = offer->training.version;

@@ -114,6 +114,7 @@ fedpace_status fedpace_download(fedpace_client *client, const fedpace_model *mod
     if (is_installed && model->version < client->installed_versions[model->kind])
         return FEDPACE_OUTDATED;
     if (model->kind == FEDPACE_INFERENCE) client->requested_version = model->version + 1;
+    if (model->kind == FEDPACE_CANDIDATE) client->candidate_version = model->version + 1;
     do status = attempt_download(client, model, storage, offset, &highest_offset);
     while (fedpace_continue_call(client, status));
     if (status == FEDPACE_OK && model->kind == FEDPACE_INFERENCE && client->rollback_download_count)

@@ -167,6 +167,7 @@ static fedpace_status run_cycle(fedpace_client *client, const fedpace_storage *s
 
 /* Calls three times, of which the script should answer only the last two. */
 static fedpace_status report_failure(fedpace_client *client, fedpace_offer *offer) {
+    client->installed_versions[FEDPACE_INFERENCE] = 1; /* As after a reboot. */
     client->failure = FEDPACE_FAILURE_INFERENCE;
     for (int index = 0; index < 2; index++) fedpace_check_in(client, offer);
     return fedpace_check_in(client, offer);

@@ -151,8 +151,10 @@ class AsyncDeviceClient:
         self._failure_numbers: dict[FailureCode, int] = {}
         self._failure_counter = itertools.count()
         self._failed_version: int | None = None  # Of FailureCode.INFERENCE.
-        # The inference version that the caller last requested, or had before a restart.
-        self._requested_version = options.get("inference_version")
+        # The inference version that the caller last requested. Not the one from before a restart,
+        # which a later model may have caused.
+        self._requested_version: int | None = None
+        self._candidate_version: int | None = None  # The last one requested.
         self._downloaded_bytes = 0  # Since the last acknowledged upload.
 
     async def __aenter__(self) -> Self:
@@ -226,8 +228,8 @@ class AsyncDeviceClient:
     def report_failure(self, code: FailureCode | str, version: int | None = None) -> None:
         """Tell the coordinator with the next check-in. Each code is kept until one is answered.
 
-        `version` is the model that "inference" refers to. Default: that of the last call of
-        `download_inference_model`. Of several versions, the highest is kept.
+        `version` is the model that "inference" refers to. Default: the last served model that this
+        client downloaded, even as a candidate. Of several versions, the highest is kept.
         """
         if version is not None and not 0 <= version < 2**63:
             raise InputError(f"version must be from 0 to 2**63 - 1, got {version}")
@@ -263,6 +265,8 @@ class AsyncDeviceClient:
             if version < known_version:
                 raise TransientError(f"{kind} version {version} is older than {known_version}")
         self._offered_versions = versions
+        if check_in.inference_version == self._candidate_version:  # The caller may still hold it.
+            self._requested_version = self._candidate_version
         self.position = check_in.position or self.position
         self._transport.retry_interval_seconds = check_in.retry_interval_seconds or 0.0
         return check_in
@@ -278,7 +282,9 @@ class AsyncDeviceClient:
 
     async def download_candidate_model(self, check_in: CheckIn) -> Model:
         """Return the weights that `check_in` asks to validate. Never predict with them."""
-        return await self._download_weights(payloads.select_offer(check_in, "candidate"))
+        offer = payloads.select_offer(check_in, "candidate")
+        self._candidate_version = offer.version
+        return await self._download_weights(offer)
 
     async def download_version(self, version: int, kind: WeightsKind = "inference") -> Model:
         """Return any published version, for tools. It does not count as installed."""

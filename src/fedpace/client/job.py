@@ -15,6 +15,8 @@ from fedpace.model.encoding import HALF_DTYPES, round_to_half
 from fedpace.model.schema import ModelSchema, Vector, join_tensors
 from fedpace.protocol.metrics import ModelMetrics, build_metrics
 
+_MIN_EVIDENCE_VALUE_COUNT = 8  # For a half dtype other than the schema's.
+
 
 @dataclass
 class Job:
@@ -240,7 +242,9 @@ def _infer_base(
     """
     if network_dtype is not None and _fits_dtype(trained, network_dtype):
         return round_to_half(base, network_dtype)
-    for dtype in [schema_dtype] if schema_dtype in HALF_DTYPES else HALF_DTYPES:
+    # A few float16 values can fit bfloat16 by chance, each with a probability of 1/8.
+    is_named = schema_dtype in HALF_DTYPES and trained.size < _MIN_EVIDENCE_VALUE_COUNT
+    for dtype in [schema_dtype] if is_named else HALF_DTYPES:
         if _fits_dtype(trained, dtype) and (
             dtype == schema_dtype or _has_rounded_value(trained, base, dtype)
         ):

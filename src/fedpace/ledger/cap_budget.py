@@ -96,13 +96,14 @@ def compute_allowance_wait(
 
 
 def compute_failure_delay(
-    budget: CapBudget, cap_bytes: int, job_bytes: int, failure_count: int
+    budget: CapBudget, cap_bytes: int, job_bytes: int, failure_count: int, node_count: int
 ) -> float:
     """Return the time between a month's failed job number `failure_count` and the next job.
 
-    The reserve covers the first ones. After those, the allowance must grow by a job.
+    The reserve covers the first ones, of which each node may have seen as many. After those, and
+    never after the very first, the allowance must grow by a job.
     """
-    if failure_count * job_bytes <= _RESERVE_SHARE * cap_bytes:
+    if failure_count == 1 or failure_count * node_count * job_bytes <= _RESERVE_SHARE * cap_bytes:
         return 0.0
     return _MAX_MONTH_SECONDS * job_bytes / ((1 - _INITIAL_ALLOWANCE_SHARE) * budget.counted_bytes)
 

@@ -194,7 +194,8 @@ def _compute_job_wait(
             _get_cap_budget(metadata),
             metadata.settings.scheduling.monthly_data_cap_bytes,
             1024 * sum(data_usage.compute_job_kibibytes(upload_bytes, download_bytes)),
-            failures.job_count * max(len(metadata.members), 1),  # Each node may have seen as many.
+            failures.job_count,
+            max(len(metadata.members), 1),
         )
         wait_seconds = max(wait_seconds, failures.time_seconds + delay_seconds - now_seconds)
     if Feature.VALIDATION in features and metadata.settings.validation.mode != "off":

@@ -15,7 +15,6 @@ from fedpace.rollout.promotion import MAX_FAILED_COUNT
 from fedpace.rollout.state import FailureCount
 
 ALL_DEVICES = ""  # In place of a label.
-ANY_VERSION = range(2**63)
 
 
 class FailureTally:
@@ -31,21 +30,28 @@ class FailureTally:
         state: LedgerState,
         device_id: str,
         code: FailureCode,
-        failed_versions: range = ANY_VERSION,
+        *,
+        is_other_version: bool = False,
     ) -> None:
-        """`failed_versions` are those that FailureCode.INFERENCE may refer to."""
+        """With `is_other_version`, FailureCode.INFERENCE does not refer to the device's release."""
         for label in (ALL_DEVICES, *state.find_labels(device_id)):
             self._counts[label, code.value] += 1
-        key = compute_device_key(device_id)
-        release = find_release(state, key) if code is FailureCode.INFERENCE else None
-        if release is not None and release.offer.version in failed_versions:
-            if release.offer.version != self._release_version:
-                self._release_version, self._failed_keys = release.offer.version, set()
-            if len(self._failed_keys) < MAX_FAILED_COUNT:
-                self._failed_keys.add(key[0])
+        if code is FailureCode.INFERENCE and not is_other_version:
+            key = compute_device_key(device_id)
+            if release := find_release(state, key):
+                self.charge_release(state, release.offer.version, key[0])
+
+    def charge_release(self, state: LedgerState, version: int, device_key: int) -> None:
+        """A device of the release of `version`, which may have ended, could not run it."""
+        if (release := state.metadata.channels.release) is None or release.offer.version != version:
+            return
+        if version != self._release_version:
+            self._release_version, self._failed_keys = version, set()
+        if len(self._failed_keys) < MAX_FAILED_COUNT:
+            self._failed_keys.add(device_key)
 
     def take_record(self, node: str, incarnation: int, now_seconds: float) -> FailureRecord | None:
-        if not self._counts:
+        if not (self._counts or self._failed_keys):
             return None
         self._record_count += 1
         counts = [(*key, count) for key, count in self._counts.items()]

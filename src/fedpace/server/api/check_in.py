@@ -56,7 +56,7 @@ _ReplyKey = tuple[frozenset[Feature], bool, bool, bool, bool, int | None]
 class CheckInService:
     def __init__(self, services: Services, validation: ValidationService) -> None:
         self._services, self._replica, self._validation = services, services.replica, validation
-        self._failure_reports = FailureReports(services)
+        self.failure_reports = FailureReports(services)
         self._reply_sequence = -1
         self._replies: dict[_ReplyKey, tuple[CheckIn, bytes]] = {}
         self._waiting: list[tuple[CheckInRequest, Reply[bytes]]] = []
@@ -98,7 +98,7 @@ class CheckInService:
             self._validation.should_ask_device(device_id, parse_cohort(headers), features)
         )
         if FAILURE_HEADER in headers:
-            self._failure_reports.add_failures(device_id, headers)
+            self.failure_reports.add_failures(device_id, headers)
         if needs_request_record:
             self._start_task(self._request_validation(request, features, reply))
         else:
@@ -152,8 +152,7 @@ class CheckInService:
             installed_version = _parse_version(INSTALLED_VERSION_HEADER, headers)
             abort_version = find_abort_version(state, request.device_id, installed_version)
         is_rollback_new = self._is_rollback_new(headers, abort_version)
-        if canary := self._find_canary_offer(request.device_id):
-            self._failure_reports.record_canary_offer(canary.version, request.device_id)
+        canary = self._select_canary_offer(request.device_id)
         flags = wait_seconds > 0, is_rollback_new, bool(canary), POSITION_HEADER in headers
         key = features, *flags, abort_version
         if trial is not None or (cached := self._replies.get(key)) is None:
@@ -178,11 +177,14 @@ class CheckInService:
         self._tasks.add(task := start_supervised_task("check-in", coroutine))
         task.add_done_callback(self._tasks.discard)
 
-    def _find_canary_offer(self, device_id: str) -> Offer | None:
+    def _select_canary_offer(self, device_id: str) -> Offer | None:
         if self._replica.state.metadata.channels.release is None:
             return None
-        release = membership.find_release(self._replica.state, compute_device_key(device_id))
-        return release.offer if release else None
+        key = compute_device_key(device_id)
+        if (release := membership.find_release(self._replica.state, key)) is None:
+            return None
+        self.failure_reports.record_canary_offer(release.offer.version, key[0])
+        return release.offer
 
     def _add_signatures(
         self, reply: CheckIn, features: Set[Feature], headers: Mapping[str, str]
@@ -194,7 +196,7 @@ class CheckInService:
             reply = msgspec.structs.replace(reply, signature_r=r, signature_s=s)
         if POSITION_HEADER not in headers:
             return reply
-        position = self._services.stale_data_guard.sign_position(reply.inference_version)
+        position = self._services.stale_data_guard.sign_position()
         return msgspec.structs.replace(reply, position=position)
 
     def _is_rollback_new(self, headers: Mapping[str, str], abort_version: int | None) -> bool:

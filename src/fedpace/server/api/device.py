@@ -36,6 +36,7 @@ class DeviceApi:
         self._rate_limiter = services.rate_limiter
         self._validation = ValidationService(services.replica)
         self.check_ins = CheckInService(services, self._validation)
+        self.check_ins.failure_reports.register_query(services.broadcast)
         self._check_in_endpoint = CheckInEndpoint(
             services.replica.state.schema, services.authenticator, reader, channel
         )

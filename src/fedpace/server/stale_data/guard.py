@@ -76,13 +76,8 @@ class StaleDataGuard:
             stored_state.renew_marker(directory.data_directory, self._state)
             self._evidence.copy_time_seconds = self._suspicion.copy_time_seconds
 
-    def sign_position(self, inference_version: int | None = None) -> str:
-        return self._evidence.signer.sign_position(self._replica.state.metadata, inference_version)
-
-    def find_offered_version(self, position_text: str) -> int | None:
-        """Return an upper bound of the inference version that came with this ledger's position."""
-        position = self._evidence.signer.verify_position(position_text)
-        return None if position is None else position.version - position.withheld_count
+    def sign_position(self) -> str:
+        return self._evidence.signer.sign_position(self._replica.state.metadata)
 
     def check_check_in(self, subject: str, device_id: str, headers: Mapping[str, str]) -> None:
         """Call it after a read barrier. Both headers are advisory, so a bad one is ignored."""

@@ -34,15 +34,12 @@ class SignedPosition(NamedTuple):
 class PositionSigner:
     def __init__(self, root_secret: bytes, *ledger_identity: object) -> None:
         self._key = hmac.digest(root_secret, f"position.{ledger_identity!r}".encode(), "sha256")
-        # Every answer between two records has the position of its channel.
-        self._encode_position = functools.lru_cache(maxsize=2)(self._build_text)
+        # Every answer between two records has the same position.
+        self._encode_position = functools.lru_cache(maxsize=1)(self._build_text)
 
-    def sign_position(self, metadata: Metadata, inference_version: int | None = None) -> str:
-        """`inference_version` is the one that the device is offered. Default: the highest."""
-        if inference_version is None:
-            inference_version = metadata.get_highest_served_version()
+    def sign_position(self, metadata: Metadata) -> str:
         run_id = metadata.runs.find_run_id(metadata.sequence) or 0
-        withheld_count = metadata.version - inference_version
+        withheld_count = metadata.version - metadata.get_highest_served_version()
         return self._encode_position(
             SignedPosition(metadata.sequence, run_id, metadata.version, withheld_count)
         )
