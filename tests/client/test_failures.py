@@ -289,14 +289,16 @@ async def test_check_in_names_the_installed_version_unless_a_failure_may_have_re
 async def test_default_version_is_the_last_served_download_of_this_process(nodes, create_client):
     client = create_client(
         *(format_check_in(**VALIDATION_FIELDS), DOWNLOAD, format_response(200, CANDIDATE)),
-        *[format_check_in(inference_version=6)] * 2,
+        format_check_in(inference_version=6, inference_digest=compute_digest(CANDIDATE).hex()),
+        *[format_check_in(inference_version=8)] * 2,
         inference_version=4,
     )
     client.report_failure("inference")  # A later version than 4 may have caused the restart.
     check_in = await client.check_in()
     await client.download_inference_model(check_in)
     await client.download_candidate_model(check_in)
-    for _ in range(2):  # The first check-in serves the candidate.
+    for _ in range(3):  # The check-ins serve the candidate, and then the weights of version 5.
         client.report_failure("inference")
         await client.check_in()
-    assert [item.get("failed-version") for item in list_failure_headers(nodes)] == [None, "5", "6"]
+    versions = [item.get("failed-version") for item in list_failure_headers(nodes)]
+    assert versions == [None, "5", "6", "8"]

@@ -48,7 +48,11 @@ void fedpace_report_failure(fedpace_client *client, fedpace_failure failure,
     client->failure_mask |= (uint8_t)(1u << (get_minimum(failure, FEDPACE_FAILURE_OTHER) - 1));
     if (failure != FEDPACE_FAILURE_INFERENCE) return;
     /* Not the version from before a reboot, which a later model may have caused. */
-    const uint64_t version = model ? model->version + 1 : client->requested_version;
+    uint64_t version = client->requested_version;
+    if (version && version <= client->installed_versions[FEDPACE_INFERENCE]) {
+        version = client->installed_versions[FEDPACE_INFERENCE] + 1; /* It was renumbered. */
+    }
+    if (model) version = model->version + 1;
     if (version > client->failed_version) client->failed_version = version;
 }
 

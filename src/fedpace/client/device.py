@@ -154,7 +154,7 @@ class AsyncDeviceClient:
         # The inference version that the caller last requested. Not the one from before a restart,
         # which a later model may have caused.
         self._requested_version: int | None = None
-        self._candidate_version: int | None = None  # The last one requested.
+        self._requested_digests: dict[str, str] = {}  # The last "inference" and "candidate".
         self._downloaded_bytes = 0  # Since the last acknowledged upload.
 
     async def __aenter__(self) -> Self:
@@ -265,8 +265,8 @@ class AsyncDeviceClient:
             if version < known_version:
                 raise TransientError(f"{kind} version {version} is older than {known_version}")
         self._offered_versions = versions
-        if check_in.inference_version == self._candidate_version:  # The caller may still hold it.
-            self._requested_version = self._candidate_version
+        if check_in.inference_digest in self._requested_digests.values():  # It needs no download.
+            self._requested_version = check_in.inference_version
         self.position = check_in.position or self.position
         self._transport.retry_interval_seconds = check_in.retry_interval_seconds or 0.0
         return check_in
@@ -283,7 +283,7 @@ class AsyncDeviceClient:
     async def download_candidate_model(self, check_in: CheckIn) -> Model:
         """Return the weights that `check_in` asks to validate. Never predict with them."""
         offer = payloads.select_offer(check_in, "candidate")
-        self._candidate_version = offer.version
+        self._requested_digests["candidate"] = offer.digest
         return await self._download_weights(offer)
 
     async def download_version(self, version: int, kind: WeightsKind = "inference") -> Model:
@@ -305,7 +305,7 @@ class AsyncDeviceClient:
         offer = payloads.select_offer(check_in, kind)
         self._validate_version(kind, offer.version)
         if kind == "inference":
-            self._requested_version = offer.version
+            self._requested_version, self._requested_digests[kind] = offer.version, offer.digest
         model = await self._download_weights(offer)
         # A concurrent download of a newer version may have finished first.
         self._validate_version(kind, offer.version)
