@@ -12,4 +12,4 @@ These options were compared by argument, not by measurement.
 
 Probes measure the fleet's gain. Their trial then ends as `cancelled`, because only an acceptance may serve, and a validation of the same candidate follows. The validators count as one group. They need not gain, but the sum of their accepted changes may not end over `max_regression_ratio` above its lowest value. If the census has found them biased, they may give back a quarter of their logarithmic gain, as a fitted cohort may. Such a trial sets no detection threshold, which a biased sample would distort.
 
-**Cost.** Each served version waits for the validators' check-ins, and the reported losses no longer serve versions between trials. A test device with other data can veto every candidate. A confirmation without reports ends validation until the next announcement, unless the last result was harm, so a device that has left holds the model for at most `maximum_interval_seconds`.
+**Cost.** Each served version waits for the validators' check-ins, and the reported losses no longer serve versions between trials. A test device with other data can veto every candidate. Unless their last result was harm, validators that have left hold the model for `maximum_interval_seconds`, and validation then ends until the next announcement.

@@ -39,10 +39,10 @@ _FLEET = FleetView(
 )
 
 
-def draw_probe(generator, changes, position, is_normalized):
+def draw_probe(generator, changes, position, is_normalized, groups):
     """A gradient's norm is the root of the loss. Local Adam divides the update by it."""
-    index = generator.choice(2, p=_SHARES)
-    loss = _LOSSES[index] * generator.lognormal(0, 0.4)
+    index = generator.choice(2, p=groups[0])
+    loss = groups[1][index] * generator.lognormal(0, 0.4)
     slope = loss * generator.normal(changes[index], 0.05)
     loss *= 1 + position * changes[index]
     divisor = math.sqrt(loss) if is_normalized else 1.0
@@ -51,32 +51,56 @@ def draw_probe(generator, changes, position, is_normalized):
     )
 
 
-def run_trial(seed, changes, is_normalized):
+def run_trial(seed, changes, is_normalized, groups, has_losses):
     """Return the decision after a series of gains, which has confirmed the slopes."""
     generator = np.random.default_rng(seed)
     gate = ServingGate(strictness=1, slope_scale=1.0, has_gradients=True)
-    losses = [draw_probe(generator, changes, 0, False).training_loss for _ in range(256)]
-    record_losses(gate, [(0, 1.0, loss) for loss in losses], 0.0)
+    losses = [draw_probe(generator, changes, 0, False, groups).training_loss for _ in range(256)]
+    record_losses(gate, [(0, 1.0, loss) for loss in losses if has_losses], 0.0)
+    fleet = _FLEET._replace(has_losses=has_losses, loss_share=float(has_losses))
     limits = get_request_limits(gate, Evidence.PROBES, 192)
     trial = Comparison(0, Evidence.PROBES, Candidate(1, None), 0, 0.0, *limits, 0)
     while True:
         for index in range(len(trial.invitations), trial.request_limit):
             arm = index % len(PROBE_POSITIONS)
-            probe = draw_probe(generator, changes, PROBE_POSITIONS[arm], is_normalized)
+            probe = draw_probe(generator, changes, PROBE_POSITIONS[arm], is_normalized, groups)
+            probe.training_loss = probe.training_loss if has_losses else None
             invitation = Invitation(str(index), 0.0, 1, 60.0, False, arm=arm, observation=probe)
             trial.invitations[str(index)] = invitation
         trial.report_count = len(trial.invitations)
-        reviewer = ProbeReviewer(
-            gate, trial, _FLEET, ValidationSettings(), 2.0, False, Coverage.ALL
-        )
+        reviewer = ProbeReviewer(gate, trial, fleet, ValidationSettings(), 2.0, False, Coverage.ALL)
         if (review := reviewer.review_evidence()).reason is not None:
             return review.reason
         assert review.request_limit > trial.request_limit
         trial.request_limit = review.request_limit
 
 
-def count_acceptances(changes, is_normalized):
-    return sum(run_trial(seed, changes, is_normalized) == "accepted" for seed in range(200))
+def count_acceptances(
+    changes, is_normalized, groups=(_SHARES, _LOSSES), count=200, has_losses=True
+):
+    reasons = (run_trial(seed, changes, is_normalized, groups, has_losses) for seed in range(count))
+    return sum(reason == "accepted" for reason in reasons)
+
+
+_RARE_HOLDERS = np.array([0.95, 0.05]), np.array([1.0, 60.0])
+_NO_LOSSES = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only reported losses show the tail in advance"
+)
+
+
+@pytest.mark.parametrize(
+    ("is_normalized", "has_losses"),
+    [(False, True), (True, True), pytest.param(False, False, marks=_NO_LOSSES)],
+    ids=["sgd", "adam", "no_losses"],
+)
+def test_slopes_await_the_twentieth_of_the_fleet_that_holds_the_loss(is_normalized, has_losses):
+    changes = np.array([-0.1, 0.137])
+    assert np.average(changes, weights=np.multiply(*_RARE_HOLDERS)) == pytest.approx(0.08, abs=1e-3)
+    assert count_acceptances(changes, is_normalized, _RARE_HOLDERS, 40, has_losses) <= 1
+
+
+def test_gain_of_all_devices_is_accepted_despite_rare_holders_of_the_loss():
+    assert count_acceptances([-0.1, -0.1], False, _RARE_HOLDERS, 20) >= 18
 
 
 @pytest.mark.parametrize("is_normalized", [False, True], ids=["sgd", "adam"])

@@ -156,6 +156,16 @@ def test_equal_reports_count_like_nearly_equal_ones(losses):
     assert first.candidate_loss == pytest.approx(second.candidate_loss)
 
 
+@pytest.mark.parametrize("ratio", [0.99, 1.01])
+def test_constant_false_gain_of_a_fifth_serves_no_growing_regression(ratio):
+    driver = MinorityDriver(lambda: (9.0, 0.1), 5, 1.0)
+    start_version = driver.metadata.version
+    driver.get_loss = lambda _, version: ratio ** max(version - start_version, 0)
+    driver.run_fleet(3 * HOUR, version_seconds=120)
+    loss = driver.get_loss(None, driver.metadata.inference_version)
+    assert loss <= (1.02 if ratio > 1 else 0.6)
+
+
 @pytest.mark.parametrize("losses", [(0.5, math.nan), (0.1, 9.0)])
 def test_format_4_discards_equal_and_non_finite_reports(losses):
     assert MinorityDriver(lambda: losses, 5, 0.97, format_version=4).served_versions != [0]

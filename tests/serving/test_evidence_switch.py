@@ -1,14 +1,18 @@
 """Guarantee 28: once any devices validate, probes alone serve no version."""
 
+import math
+
 import pytest
 from msgspec.structs import replace
 
 from fedpace.ledger import records
+from fedpace.ledger.devices import compute_device_key
 from fedpace.ledger.snapshot import encode_snapshot
 from fedpace.protocol.messages import Feature
 from fedpace.serving.census.coverage import represents_fleet
 from fedpace.serving.census.state import Census, Trait
 from fedpace.serving.check_ins import build_job_record, should_ask_device
+from fedpace.serving.requests import is_confirming
 from tests.serving.test_probes import DEVICE_COUNT, ProbedFleet
 from tests.support.validation import replay_log
 
@@ -21,7 +25,10 @@ class ValidatingFleet(ProbedFleet):
     def __init__(self, validator_count=0, ratio=None, **options):
         super().__init__()
         self.validator_ids, self.ratio = DEVICE_IDS[:validator_count], ratio
-        self.unlogged_ids = []
+        self.unlogged_ids, self.fixed_losses = [], {}
+        self.change_settings(**options)
+
+    def change_settings(self, **options):
         validation = replace(self.state.settings.validation, **options)
         settings = replace(self.state.settings, validation=validation)
         assert self.apply_record(records.SettingsRecord(self.state.control_epoch, settings))
@@ -43,6 +50,7 @@ class ValidatingFleet(ProbedFleet):
         if self.ratio and (trial := self.state.gate.find_requested_trial(device_id, now_seconds)):
             versions = trial.served_version, trial.candidate.version
             losses = [self._generator.normal(1, 0.001) * self.ratio**item for item in versions]
+            losses = self.fixed_losses.get(device_id, losses)
             report = records.ValidationReportRecord(
                 now_seconds, trial.number, device_id, *losses, 16
             )
@@ -95,16 +103,78 @@ def test_few_validators_do_not_serve_what_probes_refuse():
     assert fleet.state.inference_version == 0
 
 
+@pytest.mark.parametrize("validator_count", [1, 3])
 @pytest.mark.parametrize(("ratio", "is_served"), [(0.98, True), (1.05, False)])
-def test_few_validators_that_leave_hold_gains_only_after_finding_harm(ratio, is_served):
-    fleet = ValidatingFleet(3, ratio, maximum_interval_seconds=1000)
-    while not {"accepted", "worse"} & {item.reason for item in fleet.state.gate.decisions}:
+def test_few_validators_that_leave_hold_gains_only_after_finding_harm(
+    ratio, is_served, validator_count
+):
+    fleet = ValidatingFleet(
+        validator_count, ratio, maximum_interval_seconds=100, validator_timeout_seconds=200
+    )
+    while not fleet.state.gate.has_reports:
         fleet.train_version()
+    fleet.train_version()
     fleet.validator_ids, version = [], fleet.state.inference_version
-    for _ in range(100):
-        fleet.state.metadata.time_seconds += 20
-        fleet.train_version()
+    fleet.train_versions(300)
     assert (fleet.state.inference_version > version) == is_served
+
+
+def test_missed_request_does_not_end_validation():
+    fleet = ValidatingFleet(1, 0.98, report_timeout_seconds=20)
+    while not fleet.state.inference_version:
+        fleet.train_version()
+    fleet.ratio, version = None, fleet.state.inference_version
+    while not fleet.list_evidence("too_few_reports"):
+        fleet.train_version()
+    fleet.validator_ids = []
+    fleet.train_versions(60)
+    assert fleet.state.inference_version == version
+
+
+@pytest.mark.parametrize(("ratio", "reason"), [(0.98, "accepted"), (1.05, "worse")])
+def test_two_validators_decide_while_the_third_is_offline(ratio, reason):
+    fleet = ValidatingFleet(2, ratio, report_timeout_seconds=20)
+    fleet.validate_candidate("offline")
+    fleet.train_versions(100)
+    assert set(fleet.list_evidence(reason)) == {"validation"}
+    assert (fleet.state.inference_version > 0) == (ratio < 1)
+
+
+@pytest.mark.parametrize("validator_count", [1, 2])
+def test_unusable_report_confirms_nothing(validator_count):
+    fleet = ValidatingFleet(validator_count, 1.05)
+    fleet.fixed_losses = {DEVICE_IDS[0]: (math.nan, math.nan)}
+    fleet.train_versions(40)
+    assert fleet.state.gate.has_reports and fleet.state.inference_version == 0
+
+
+@pytest.mark.parametrize("losses", [(math.nan, 1.0), (-1.0, -1.0)])
+def test_defect_of_one_of_two_validators_does_not_hide_harm(losses):
+    fleet = ValidatingFleet(2, 1.05)
+    fleet.fixed_losses = {DEVICE_IDS[0]: losses}
+    fleet.train_versions(40)
+    assert fleet.list_evidence("worse") and fleet.state.inference_version == 0
+
+
+def test_first_of_the_validators_outside_the_panel_does_not_decide_alone():
+    fleet = ValidatingFleet(0, 0.98)
+    fleet.state.metadata.census.level = 1
+    first, second = [name for name in DEVICE_IDS if compute_device_key(name)[0] % 2][:2]
+    fleet.validator_ids, fleet.fixed_losses = [first], {second: (1.0, 3.0)}
+    while not fleet.state.gate.has_reports:
+        fleet.train_version()
+    fleet.validator_ids.append(second)
+    fleet.train_versions(10)
+    assert fleet.state.inference_version == 0
+
+
+def test_required_mode_cancels_an_open_confirmation():
+    """A confirmation checks neither the bounds on the metrics nor the threshold."""
+    fleet = ValidatingFleet(3)
+    while not is_confirming(fleet.state.gate):
+        fleet.train_version()
+    fleet.change_settings(mode="required")
+    assert fleet.state.gate.trial is None
 
 
 def test_device_that_has_only_uploaded_does_not_count_against_the_validators():

@@ -36,7 +36,8 @@ class HeavyTailDriver(GateDriver):
         return self._tail_ratio**self.metadata.inference_version
 
 
-@pytest.mark.parametrize("seed", range(3))
+# With the last three seeds, a trial of under 80 reports would accept a worse candidate.
+@pytest.mark.parametrize("seed", [0, 1, 2, 17, 29, 64])
 def test_gains_of_tiny_losses_do_not_serve_a_rise_of_the_mean(seed):
     assert HeavyTailDriver(1.03, seed).compute_final_ratio() <= 1.05
 
@@ -44,6 +45,31 @@ def test_gains_of_tiny_losses_do_not_serve_a_rise_of_the_mean(seed):
 @pytest.mark.parametrize("seed", range(3))
 def test_gain_of_the_few_large_losses_is_served(seed):
     assert HeavyTailDriver(0.97, seed).compute_final_ratio() <= 0.85
+
+
+class RareHolderDriver(GateDriver):
+    """One report in 50 has two thirds of the loss. The mean rises by 8%, and the rest falls 10%."""
+
+    def compute_losses(self, validator, trial):
+        generator = self._generator
+        scale, ratio = (100, 1.168) if generator.random() < 0.02 else (1, 0.9)
+        loss = scale * generator.expovariate(1)
+        return [item * generator.lognormvariate(0, 0.2) for item in (loss, ratio * loss)]
+
+
+_MISSED_TAIL = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a first sample of 188 reports can lack the tail"
+)
+
+
+@pytest.mark.parametrize("seed", [*range(8), pytest.param(16, marks=_MISSED_TAIL)])
+def test_first_trial_awaits_the_devices_that_hold_the_loss(seed):
+    """Of the seeds 0 to 39, only 16 serves the worse candidate."""
+    driver = RareHolderDriver(create_validators(3000), None, seed=seed)
+    driver.check_in(driver.validators[0])
+    driver.publish_version()
+    driver.run_fleet(900, check_in_seconds=1)
+    assert driver.served_versions == [0]
 
 
 def create_pairs(losses):
@@ -96,7 +122,7 @@ _HEAVY_TAIL = pytest.mark.xfail(
     [pytest.param(False, id="light_tail"), pytest.param(True, id="heavy_tail", marks=_HEAVY_TAIL)],
 )
 def test_gain_of_25_percent_is_served_within_36_versions(has_heavy_tail):
-    """The versions are five minutes apart. With a heavy tail, 5 of these 12 seeds serve none."""
+    """The versions are five minutes apart. With a heavy tail, several seeds serve none."""
     for seed in range(12):
         driver = RareErrorDriver(has_heavy_tail, seed)
         driver.run_trial(600)

@@ -78,7 +78,7 @@ class ValidationSettings(_Section, frozen=True):
     # The longest wait for a validation; a probe gets six times as long. It also scales the speed
     # classes.
     report_timeout_seconds: _Positive = 900.0
-    # The longest time between the starts of two trials, and the longest trial.
+    # The longest time between the starts of two trials, and the longest trial that lacks no probes.
     maximum_interval_seconds: _Positive = 6 * 3600.0
     # In mode "auto", validation ends after this long without a report.
     validator_timeout_seconds: _Positive = 7 * 86400.0

@@ -101,6 +101,21 @@ def estimate_rescaled_slopes(arms: Sequence[Sequence[Response]]) -> Mean | None:
     return slopes.mean if slopes else None
 
 
+def estimate_unlimited_slopes(arms: Sequence[Sequence[Response]]) -> Mean | None:
+    """Return the slopes' integral with the full influence of large updates."""
+    slopes = estimate_slopes(
+        [
+            [
+                ArmValue(weight, item.slope, None)
+                for weight, _, item, _ in arm
+                if item.slope is not None
+            ]
+            for arm in arms
+        ]
+    )
+    return slopes.mean if slopes else None
+
+
 def _is_cluster_absent_when_served(arms: Sequence[Sequence[ArmValue]]) -> bool:
     """Return whether a cluster appears only beyond the served weights, while the others gain too.
 

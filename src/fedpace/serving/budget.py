@@ -5,12 +5,13 @@ import math
 from fedpace.ledger.records import Evidence
 from fedpace.ledger.settings import ValidationSettings
 from fedpace.serving.loss_level import are_losses_serving
-from fedpace.serving.state import Comparison, Estimate, ServingGate
+from fedpace.serving.state import HEAVY_CONCENTRATION, Comparison, Estimate, ServingGate
 
 _HOUR_SECONDS = 3600.0
 # The fleet is asked for at most this many validations per age of the gate: 1,000 an hour at the
 # age of one hour, and 6 at the age of a week. In a large fleet, it is one per this many devices.
 _MIN_VALIDATIONS_PER_AGE, _MAX_VALIDATIONS_PER_AGE, _DEVICES_PER_VALIDATION = 1000, 10_000, 3
+_HEAVY_TAIL_RATIO = 4  # Of that count, once trials are sized for a heavy tail.
 _TRIALS_PER_AGE = 32
 MAX_VALIDATION_COUNT = 512  # Per trial.
 _RESTART_GAIN_RATIO = 0.2  # A gain of this size resets the age; a smaller one, proportionally.
@@ -49,7 +50,9 @@ def _get_validations_per_age(gate: ServingGate) -> int:
 
 
 def charge_validation(gate: ServingGate, settings: ValidationSettings, now_seconds: float) -> None:
-    gate.next_trial_seconds += gate.get_age_seconds(now_seconds) / _get_validations_per_age(gate)
+    is_heavy = gate.change_variance is not None and gate.loss_concentration > HEAVY_CONCENTRATION
+    count = _get_validations_per_age(gate) * (_HEAVY_TAIL_RATIO if is_heavy else 1)
+    gate.next_trial_seconds += gate.get_age_seconds(now_seconds) / count
     charge_report(gate, settings, now_seconds)
 
 

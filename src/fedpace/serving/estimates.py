@@ -58,7 +58,7 @@ class LossChange(NamedTuple):
     # With the largest gains cut off. They widen the interval, but make no regression likelier.
     pessimistic: Mean
     unlimited_served_loss: float
-    concentration: float = 1.0  # Of paired losses: the result of `_compute_concentration`.
+    concentration: float = 1.0  # Of paired losses: the result of `compute_concentration`.
     has_failures: bool = False  # More reports are non-finite for the candidate than when served.
 
 
@@ -150,7 +150,7 @@ def estimate_paired_losses(
         estimate.median_difference,
         _cut_gains(differences, weights),
         compute_mean(served_losses, weights).value,
-        _compute_concentration(magnitudes),
+        compute_concentration(magnitudes),
         not is_format_4 and count_failures(pairs) > 0,
     )
 
@@ -222,6 +222,11 @@ def compute_tail_ratio(losses: Sequence[float]) -> float:
     return compute_tail_mean(losses) / median if median else 1.0
 
 
+def compute_plausible_concentration(magnitudes: Sequence[float]) -> float:
+    limit = _compute_absurd_limit(magnitudes) if magnitudes else 0.0
+    return compute_concentration([abs(item) for item in magnitudes if abs(item) <= limit])
+
+
 def pool_changes(
     earlier: tuple[float, float, float] | None, change: Mean, scale: float
 ) -> Mean | None:
@@ -238,7 +243,7 @@ def pool_changes(
     return pooled._replace(sample_size=(1 + weight) * latest.sample_size)
 
 
-def _compute_concentration(magnitudes: Sequence[float]) -> float:
+def compute_concentration(magnitudes: Sequence[float]) -> float:
     """Return the mean square over the squared mean: k if one in k has all of the sum."""
     total = math.fsum(magnitudes)
     shares = [item / total for item in magnitudes] if total else []
@@ -354,6 +359,8 @@ def _select_plausible_pairs(
 
     A defect of a device affects either model, so a surplus of huge candidate losses is harm.
     """
+    if not is_format_4:
+        pairs = [pair for pair in pairs if min(pair[1:]) < MAX_LOSS] or pairs
     served_limit = _compute_absurd_limit([pair.served for pair in pairs], known_loss)
     limit = max(_compute_absurd_limit([pair.candidate for pair in pairs]), served_limit)
     harmed = set() if is_format_4 else _select_harmed_pairs(pairs, served_limit, limit)
@@ -378,7 +385,8 @@ def _select_plausible_pairs(
         lambda pair: codes.isdisjoint(pair[1:]) or pair in harmed,
         is_measured,
     ):
-        if 2 * len(selected := list(filter(is_plausible, pairs))) > len(pairs):
+        # One of two devices must not hide the other, so exactly half is no majority.
+        if 2 * len(selected := list(filter(is_plausible, pairs))) >= len(pairs) + is_format_4:
             pairs = selected
     return pairs
 

@@ -38,6 +38,8 @@ class FleetView(NamedTuple):
     long_delay_seconds: float  # Infinity if the delays are all similar or short.
     long_delay_share: float  # Of the fleet: the devices with that delay, and the unknown ones.
     are_validators_biased: bool = False  # Whether a test has found that they have other data.
+    median_gap_seconds: float = 0.0
+    sampling_ratio: int = 1  # The fleet's devices per device of the panel.
 
 
 def describe_fleet(census: Census, now_seconds: float, max_gap_seconds: float) -> FleetView:
@@ -61,7 +63,8 @@ def describe_fleet(census: Census, now_seconds: float, max_gap_seconds: float) -
     unknown_count = _count_true(is_online & ~has_uploaded & (ages > max_seconds))
     # A job that is shorter than the median gap does not make its device miss requests. A long one
     # still answers after the others.
-    short_seconds = min(_compute_quantiles(gaps, [0.5])[0], _MAX_FAST_DELAY_SHARE * max_gap_seconds)
+    median_gap_seconds = _compute_quantiles(gaps, [0.5])[0]
+    short_seconds = min(median_gap_seconds, _MAX_FAST_DELAY_SHARE * max_gap_seconds)
     has_long_delays = max_seconds > max(2 * medium_seconds, short_seconds)
     long_delay_seconds = max_seconds / 2 if has_long_delays else math.inf
     device_count = max(unknown_count + len(delays), 1)
@@ -88,6 +91,8 @@ def describe_fleet(census: Census, now_seconds: float, max_gap_seconds: float) -
         long_delay_seconds=long_delay_seconds,
         long_delay_share=(_count_true(delays >= long_delay_seconds) + unknown_count) / device_count,
         are_validators_biased=coverage.is_biased(census, Trait.VALIDATES),
+        median_gap_seconds=median_gap_seconds,
+        sampling_ratio=1 << census.level,
     )
 
 

@@ -101,18 +101,24 @@ def find_harmed_group(
 
 
 def find_repaying_groups(
-    gate: ServingGate, estimates: dict[str, Estimate], overall: Estimate
+    gate: ServingGate,
+    estimates: dict[str, Estimate],
+    overall: Estimate,
+    *,
+    is_format_4: bool = False,
 ) -> set[str]:
-    """Return the groups that only give back a part of their gains, for a larger gain of the fleet.
+    """Return the groups that only give back a part of their gains, for a gain of the fleet.
 
     Fast devices are fitted first. Learning the slow ones then costs them a little, and refusing
     that would ignore the slow ones. A group that ends above the fleet's loss gives nothing back.
+    The fleet's gain may be smaller than the group's cost, since their ratio is 0 at the optimum.
     """
+    max_cost = -overall.difference if is_format_4 or overall.difference >= 0 else math.inf
     return {
         name
         for name, estimate in estimates.items()
         if estimate.candidate_loss < overall.candidate_loss
-        and 0 < estimate.difference < -overall.difference
+        and 0 < estimate.difference < max_cost
         and keeps_gains(gate, name, estimate)
     }
 

@@ -140,7 +140,10 @@ def apply_settings(state: LedgerState, previous: Settings) -> None:
         trials.cancel_trial(metadata)
         if metadata.settings.evaluation.hook:  # It has accepted them.
             trials.serve_candidate(metadata, candidates[-1])
-    elif gate.trial is not None and gate.trial.evidence != gate.next_evidence:
+    elif gate.trial is not None and (
+        gate.trial.evidence != gate.next_evidence
+        or (gate.trial.is_confirmation and not requests.can_probe(metadata))
+    ):
         trials.cancel_trial(metadata)
     elif gate.trial is not None:
         gate.trial.review_time_seconds = now_seconds
@@ -158,6 +161,8 @@ def apply_job(state: LedgerState, record: JobRecord) -> bool:
         device = state.find_device(record.device_id)
         invitation = _create_invitation(state, record.device_id, record.time_seconds)
         invitation.version, invitation.arm = record.base_version, probe.arm
+        if requests.compute_sampled_share(state, trial, record) < 1:
+            invitation.gap_seconds = trial.median_gap_seconds
         invitation.cohort_group = groups.get_cohort_group(gate, record.cohort)
         invitation.usual_loss = gate.usual_losses.get(device.device_index) if device else None
         invitation.usual_delay_seconds = requests.get_usual_delay(state, record.device_id)

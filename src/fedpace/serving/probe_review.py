@@ -11,6 +11,7 @@ from fedpace.serving import groups
 from fedpace.serving.arms import (
     estimate_arm_slopes,
     estimate_rescaled_slopes,
+    estimate_unlimited_slopes,
     have_norms_fallen,
     list_losses,
 )
@@ -18,6 +19,7 @@ from fedpace.serving.budget import are_probes_cheap, compute_round_trip_count
 from fedpace.serving.estimates import (
     LossChange,
     SlopeChange,
+    compute_plausible_concentration,
     compute_quantile,
     compute_tail_ratio,
     estimate_arm_losses,
@@ -60,6 +62,8 @@ _MIN_UNPAIRED_NORMAL_VALUE, _UNLIMITED_NORMAL_VALUE = 2.8, 2.0
 _DOUBT_NORMAL_VALUE, _TRUSTED_DOUBT_NORMAL_VALUE = 1.0, 2.0
 _REFUTING_REPORT_COUNT = 48
 _RESCALED_NORMAL_VALUE = 1.0  # Of the bound on the harm that `estimate_rescaled_slopes` shows.
+# Slopes decide only if the probes are expected to have this many of the devices that hold the loss.
+_HOLDER_COUNT, _MAX_TAIL_COUNT = 32, 256
 _MIN_TAIL_SHARE = 0.5  # Of the fleet's `compute_tail_ratio`.
 _MAX_PLAUSIBLE_TAIL = 2.0  # Exponentially distributed losses have a tail ratio of 1.4.
 _MAX_RECENT_LOSS_SHARE, _COLLAPSED_LOSS_SHARE = 0.5, 0.25  # Of the served loss.
@@ -221,10 +225,24 @@ class ProbeReviewer(Reviewer):
         changes = slopes.mean, slopes.typical
         self._review.change_ratio = max(compute_change_ratio(item, scale) for item in changes)
         margin = (MAX_LOSS_EXCESS - self._gate.loss_excess) * scale
-        return self._has_slope_gain(slopes) or (
+        is_sufficient = self._has_slope_gain(slopes) or (
             not slopes.is_contested
             and self._is_harmless(slopes.mean, slopes.pessimistic, scale)
             and slopes.typical.get_upper_bound(WORSE_NORMAL_VALUE) < margin
+        )
+        return is_sufficient and (self._is_format_4 or not self._may_large_slopes_harm(scale))
+
+    def _may_large_slopes_harm(self, scale: float) -> bool:
+        """The limit on large updates hides the harm to a minority that holds most of the loss."""
+        concentration = compute_plausible_concentration([x for _, x in self._gate.recent_losses])
+        required_count = min(_HOLDER_COUNT * (concentration - 1), _MAX_TAIL_COUNT)
+        if len(self._sample.responses) < required_count:
+            self._max_request_count = max(self._max_request_count, math.ceil(2 * required_count))
+            return True
+        arms = split_arms(self._sample.responses)
+        change = estimate_rescaled_slopes(arms) or estimate_unlimited_slopes(arms)
+        return change is not None and (
+            change.get_upper_bound(_UNLIMITED_NORMAL_VALUE) > MAX_LOSS_EXCESS * scale
         )
 
     def _are_slopes_plausible(self) -> bool:

@@ -4,6 +4,9 @@ A node commits a record if these functions say so, and then answers the check-in
 the state machine repeats the checks in the log's order.
 """
 
+import math
+import zlib
+
 from fedpace.ledger.devices import compute_device_key
 from fedpace.ledger.records import Evidence, JobRecord
 from fedpace.ledger.state import LedgerState, Metadata
@@ -26,6 +29,7 @@ MAX_INVITATION_COUNT = 2048  # Per trial.
 # Unanswered requests to an awaited cohort. A large, slow one would otherwise spend the budget.
 _MAX_COHORT_REQUEST_COUNT = 48
 _FIRST_UPDATE_COUNT = 32  # Before the first trial of probes; in a small fleet, one per 4 devices.
+_BUSY_GAP_SHARE = 1 / 8  # Of the fleet's median gap.
 _MAX_GAP_RATIO = 8  # Of `report_timeout_seconds`. A longer gap is an outage, not the usual one.
 
 
@@ -40,7 +44,11 @@ def has_validators(metadata: Metadata) -> bool:
         timeout_seconds = ratio * settings.maximum_interval_seconds
         return gate.silence_seconds <= min(timeout_seconds, settings.validator_timeout_seconds)
     # Silence does not refute that the last measured candidate was harmful.
-    return gate.silence_seconds <= settings.validator_timeout_seconds or gate.has_found_harm
+    if gate.has_found_harm or gate.have_validators_refused:
+        return True
+    # A few validators that have left must not hold the fleet's gains for as long.
+    max_seconds = settings.maximum_interval_seconds if is_confirming(gate) else math.inf
+    return gate.silence_seconds <= min(settings.validator_timeout_seconds, max_seconds)
 
 
 def can_probe(metadata: Metadata) -> bool:
@@ -205,14 +213,26 @@ def find_probed_trial(state: LedgerState, record: JobRecord) -> Comparison | Non
         return None
     key = get_probe_key(record.base_version, record.device_id)
     count = trial.arm_counts[entry.probe.arm]
+    gap_seconds = compute_gap_seconds(state, record.device_id, record.time_seconds)
+    if zlib.crc32(key.encode()) >= 2**32 * compute_sampled_share(state, trial, record):
+        return None
     has_room = count < max(trial.request_limit, MAX_INVITATION_COUNT // 16) // 2 or (
-        trial.awaited_gap_seconds is not None
-        and compute_gap_seconds(state, record.device_id, record.time_seconds)
-        >= trial.awaited_gap_seconds
+        trial.awaited_gap_seconds is not None and gap_seconds >= trial.awaited_gap_seconds
     )
     has_room = has_room or entry.probe.arm in trial.awaited_arms
     is_new = key not in trial.invitations and len(trial.invitations) < MAX_INVITATION_COUNT
     return trial if has_room and is_new else None
+
+
+def compute_sampled_share(state: LedgerState, trial: Comparison, record: JobRecord) -> float:
+    """Return the share of a device's probes that count.
+
+    A few busy devices would otherwise be most of a trial, so they count as often as the median one.
+    """
+    now_seconds = max(state.time_seconds, record.time_seconds)  # The node's clock may lag.
+    gap_seconds = compute_gap_seconds(state, record.device_id, now_seconds)
+    is_busy = gap_seconds < _BUSY_GAP_SHARE * trial.median_gap_seconds
+    return gap_seconds / trial.median_gap_seconds if is_busy else 1.0
 
 
 def get_max_gap_seconds(metadata: Metadata) -> float:

@@ -52,12 +52,14 @@ MAX_LOSS_EXCESS = 0.03
 _SELECTION_BIAS = 0.5  # In standard errors: by how much an accepted estimate is too low.
 _LONG_GAP_SHARE = 1 / 8  # Of the least number of reports.
 _QUORUM_COUNT = 3  # Or every validator, if there are fewer.
+# The panel may lack all validators, up to this multiple of its sampling ratio (at 95% confidence).
+_UNSAMPLED_COUNT = 3
 _ASKED_SHARE = 0.9  # Of a small fleet's validators.
 # Of validation requests: beyond the first count, unanswered ones are awaited, unless the second
 # count of latest ones shows no slow device.
 _MAX_REPLACED_COUNT, _PROMPT_COUNT = 160, 48
 ABSENCE_RATIO = 4  # Of `report_timeout_seconds`: for how long a silent group counts as present.
-_REQUEST_MARGIN, MAX_GROWTH_RATIO = 1.25, 2.0
+REQUEST_MARGIN, MAX_GROWTH_RATIO = 1.25, 2.0
 
 
 @dataclass
@@ -74,6 +76,7 @@ class Review:
     has_gradients: bool = False
     is_promising: bool = False  # Every estimate shows a gain, if not a significant one.
     pooled_loss: Mean | None = None
+    change_variance: float | None = None
     is_level_outdated: bool = False  # Concurrent losses have overruled `LossLevel.lowest`.
     change_ratio: float = 0.0  # Of an acceptance: its change of `ServingGate.loss_excess`.
     # What an open trial needs.
@@ -86,7 +89,7 @@ class Review:
 
 def get_request_limits(gate: ServingGate, evidence: Evidence, max_count: int) -> tuple[int, int]:
     """Return a new trial's first and last limit, given the most requests that it is worth."""
-    limit = math.ceil(_REQUEST_MARGIN * _get_required_count(gate, evidence))
+    limit = math.ceil(REQUEST_MARGIN * _get_required_count(gate, evidence))
     max_count = max(max_count, 2 * limit)
     # If only the losses were too few last time, asking for more at once saves a round trip.
     has_slope_gain = any(item.slope_score < -WORSE_NORMAL_VALUE for item in gate.decisions[-1:])
@@ -102,15 +105,14 @@ def get_departure_seconds(settings: ValidationSettings) -> float:
 
 
 def record_loss_tail(gate: ServingGate, loss: LossChange) -> None:
-    """A sample can lack the large losses, so both values rise at once and fall slowly."""
-    share = min(loss.estimate.report_count / _TAIL_WINDOW_COUNT, 0.5)
-    gate.loss_concentration, gate.mean_loss = (
-        max(latest, earlier + share * (latest - earlier))
-        for earlier, latest in (
-            (gate.loss_concentration, loss.concentration),
-            (gate.mean_loss, abs(loss.unlimited_served_loss)),
-        )
-    )
+    count = loss.estimate.report_count
+    gate.loss_concentration = follow_tail(gate.loss_concentration, loss.concentration, count)
+    gate.mean_loss = follow_tail(gate.mean_loss, abs(loss.unlimited_served_loss), count)
+
+
+def follow_tail(earlier: float, latest: float, report_count: int) -> float:
+    """A sample can lack the large losses, so a measure of them rises at once and falls slowly."""
+    return max(latest, earlier + min(report_count / _TAIL_WINDOW_COUNT, 0.5) * (latest - earlier))
 
 
 def _get_required_count(gate: ServingGate, evidence: Evidence) -> int:
@@ -153,6 +155,10 @@ class Reviewer(abc.ABC):
         invitations = reversed(trial.invitations.values())
         last_seconds = next((item.time_seconds for item in invitations), now_seconds)
         self._last_request_seconds = last_seconds
+        # A small fleet of slow devices needs longer than that for the probes of any decision.
+        is_filling = trial.invitations and trial.report_count < trial.request_limit
+        if is_filling and not (self._is_validation or is_format_4):
+            self._is_expired = now_seconds - last_seconds >= settings.maximum_interval_seconds
         # While unknown devices keep appearing, the known ones are not all.
         is_known = (
             2 * (gate.new_device_seconds - trial.start_time_seconds) <= self._duration_seconds
@@ -161,7 +167,9 @@ class Reviewer(abc.ABC):
         share = 1.0 if gate.has_found_harm and not is_format_4 else _ASKED_SHARE
         least_count = max(_QUORUM_COUNT, share * fleet.validator_count)
         if trial.is_confirmation:  # Probes have covered the fleet.
-            is_known, least_count = True, max(1, share * fleet.validator_count)
+            unsampled_count = _UNSAMPLED_COUNT * fleet.sampling_ratio * (fleet.sampling_ratio > 1)
+            count = fleet.sampling_ratio * fleet.validator_count + unsampled_count
+            is_known, least_count = True, max(1, share * count)
         self._has_asked_all = self._is_validation and (
             (is_known and len(trial.invitations) >= least_count)
             or self._is_expired
@@ -176,7 +184,7 @@ class Reviewer(abc.ABC):
         if coverage == Coverage.FAST and not self._is_validation:
             # Only the fast devices answer in time. Asking for enough at once saves round trips.
             self._max_request_count = math.ceil(trial.max_request_count / (2 * fleet.fast_share))
-            count = math.ceil(_REQUEST_MARGIN * self._required_count / fleet.fast_share)
+            count = math.ceil(REQUEST_MARGIN * self._required_count / fleet.fast_share)
             if are_probes_cheap(gate):
                 self._review.request_limit = max(trial.request_limit, count)
 
@@ -204,7 +212,8 @@ class Reviewer(abc.ABC):
         review, sample, fleet, trial = self._review, self._sample, self._fleet, self._trial
         count = len(sample.responses)
         if self._has_asked_all and sample.is_settled:
-            if count >= max(1, min(_QUORUM_COUNT, fleet.known_validator_count)):
+            quorum_count = 1 if trial.is_confirmation else _QUORUM_COUNT
+            if count >= max(1, min(quorum_count, fleet.known_validator_count)):
                 return True
             review.reason = DecisionReason.TOO_FEW_REPORTS
         elif count < self._required_count:
@@ -259,11 +268,11 @@ class Reviewer(abc.ABC):
         if change.value >= 0 or margin * margin > max_ratio * change.value * change.value:
             return DecisionReason.NOT_BETTER
         # The reports that are still to come may already suffice.
-        ratio = _REQUEST_MARGIN * (margin / change.value) * (margin / change.value)
-        ratio = min(max(ratio, _REQUEST_MARGIN), MAX_GROWTH_RATIO)
+        ratio = REQUEST_MARGIN * (margin / change.value) * (margin / change.value)
+        ratio = min(max(ratio, REQUEST_MARGIN), MAX_GROWTH_RATIO)
         if ratio * count <= len(self._trial.invitations) and not self._are_requests_overdue():
             return None
-        ratio = max(ratio * count / len(self._trial.invitations), _REQUEST_MARGIN)
+        ratio = max(ratio * count / len(self._trial.invitations), REQUEST_MARGIN)
         return None if self._request_more(ratio) else DecisionReason.NOT_BETTER
 
     def _is_harmless(self, change: Mean, pessimistic: Mean, scale: float) -> bool:

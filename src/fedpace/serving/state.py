@@ -16,6 +16,7 @@ PROBE_POSITIONS = (0.0, 0.5, 1.0)
 SERVED_ARM, CANDIDATE_ARM = 0, len(PROBE_POSITIONS) - 1
 INITIAL_STRICTNESS, MAX_STRICTNESS = 3, 5
 INITIAL_LOST_SHARE = 0.05
+HEAVY_CONCENTRATION = 4.0  # Exponentially distributed losses have a concentration of 2.
 
 
 class StoredState(msgspec.Struct, forbid_unknown_fields=True):
@@ -180,6 +181,7 @@ class Comparison(StoredState):
     is_served_rounded: bool = False  # Release 0.2.0 served a compact form that is not exact.
     # Probes have shown the fleet's gain, and the few or untypical validators must show no harm.
     is_confirmation: bool = False
+    median_gap_seconds: float = 0.0  # Of the fleet, in a trial of probes from format 5 on.
 
 
 class GroupHistory(StoredState):
@@ -244,6 +246,10 @@ class ServingGate(GateBase):
     # Of recent validations: one device in this many holds most of the loss, and the loss's mean.
     loss_concentration: float = 1.0
     mean_loss: float = 0.0
+    # The variance of one report's change, over the squared mean loss. None before the first trial.
+    change_variance: float | None = None
+    # Gains that several devices reported alike in accepted trials; see `constant_reports.py`.
+    accepted_constants: list[tuple[float, float]] = []
     loss_level: LossLevel = msgspec.field(default_factory=LossLevel)
     median_ratio: float = 1.0  # The rise of the median device's loss that acceptances have caused.
     groups: dict[str, GroupHistory] = {}
@@ -263,6 +269,7 @@ class ServingGate(GateBase):
     silence_seconds: float | None = None
     has_reports: bool = False
     has_found_harm: bool = False  # In the last trial with a result.
+    have_validators_refused: bool = False  # The same for the last validation. Probes keep it.
     was_validation_silent: bool = False  # The last trial lacked reports. Only format 4 reads it.
     publication_seconds: float | None = None  # Of the last version, unless a report followed it.
     # Before the first report: whether a device was asked, and how often the gate ended without one.
@@ -309,7 +316,7 @@ class ServingGate(GateBase):
     def forget_validators(self) -> None:
         """The next check-in of a validating device announces it again."""
         self.silence_seconds, self.publication_seconds = None, None
-        self.has_reports = self.has_asked = False
+        self.has_reports = self.has_asked = self.have_validators_refused = False
 
     def get_silence_seconds(self, now_seconds: float) -> float:
         """Return for how long the validators that trials depend on have not reported."""

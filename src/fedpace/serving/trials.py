@@ -16,6 +16,7 @@ from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.rollout import channels
 from fedpace.rollout.state import Regressions
 from fedpace.serving import budget, departures, groups, loss_review, requests
+from fedpace.serving.constant_reports import record_constants
 from fedpace.serving.estimates import compute_quantile
 from fedpace.serving.fleet import FleetView, describe_fleet
 from fedpace.serving.formats import is_format_4
@@ -106,6 +107,8 @@ def review_trial_if_due(state: LedgerState, evidence: Evidence) -> None:
             invitation.is_lost = _is_lost(state, evidence, invitation)
     fleet = describe_fleet(metadata.census, now_seconds, requests.get_max_gap_seconds(metadata))
     trial.slow_classes = fleet.slow_classes if evidence == Evidence.PROBES else None
+    if evidence == Evidence.PROBES and not is_format_4(metadata):
+        trial.median_gap_seconds = fleet.median_gap_seconds
     review = _review_trial(
         gate,
         trial,
@@ -131,8 +134,14 @@ def review_trial_if_due(state: LedgerState, evidence: Evidence) -> None:
         return
     decision = _end_trial(metadata, trial, review.reason, review)
     stable_regressions = copy_regressions(gate)
+    has_result = decision.reason not in REASONS_WITHOUT_RESULT
+    if evidence == Evidence.VALIDATION and has_result and not is_format_4(metadata):
+        gate.have_validators_refused = decision.reason in _HARM_REASONS
+        if decision.reason == DecisionReason.ACCEPTED:
+            record_constants(gate, trial)
     if trial.is_confirmation:
-        _learn_from_confirmation(gate, decision, review)
+        if review.loss is not None and decision.reason == DecisionReason.ACCEPTED:
+            groups.record_acceptance(gate, review.loss, review.groups)
         gate.next_evidence = requests.select_evidence(metadata)
     else:
         _learn_from_trial(gate, trial, decision, review)
@@ -166,22 +175,6 @@ def _request_confirmation(metadata: Metadata, trial: Comparison, review: Review)
     history.time_seconds = metadata.time_seconds
 
 
-def _learn_from_confirmation(gate: ServingGate, decision: Decision, review: Review) -> None:
-    if review.loss is not None:
-        gate.has_found_harm = decision.reason in _HARM_REASONS
-        if decision.reason == DecisionReason.ACCEPTED:
-            groups.record_acceptance(gate, review.loss, review.groups)
-        return
-    reasons = [
-        item.reason
-        for item in gate.decisions
-        if item.evidence == Evidence.VALIDATION and item.reason not in REASONS_WITHOUT_RESULT
-    ]
-    # A few validators that have left must not hold the fleet's gains for a week.
-    if gate.has_reports and not any(item in _HARM_REASONS for item in reasons[-1:]):
-        gate.forget_validators()
-
-
 def cancel_trial(metadata: Metadata) -> None:
     """Forget the candidates."""
     gate = metadata.serving
@@ -208,7 +201,8 @@ def restart_gate(metadata: Metadata, regressions: Regressions | None = None) -> 
     """
     cancel_trial(metadata)
     gate = metadata.serving
-    gate.strictness = max(gate.strictness, INITIAL_STRICTNESS)
+    gate.strictness, gate.have_validators_refused = max(gate.strictness, INITIAL_STRICTNESS), False
+    gate.accepted_constants = []
     gate.slope_scale, gate.pooled_loss, gate.loss_level = None, None, LossLevel()
     gate.served_time_seconds, gate.update_count = metadata.time_seconds, 0
     if regressions is None:
@@ -352,6 +346,8 @@ def _learn_from_trial(
     gate.slope_scale, gate.has_gradients = review.slope_scale, review.has_gradients
     if review.loss is not None and trial.evidence == Evidence.VALIDATION:
         record_loss_tail(gate, review.loss)
+    if review.change_variance is not None:
+        gate.change_variance = review.change_variance
     if review.is_level_outdated:
         gate.loss_level.lowest = None
         if gate.baseline is None or reason != DecisionReason.ACCEPTED:

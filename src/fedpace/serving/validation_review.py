@@ -6,7 +6,9 @@ from msgspec.structs import replace
 
 from fedpace.ledger.records import DecisionReason, Evidence
 from fedpace.serving import groups
+from fedpace.serving.constant_reports import remove_constants
 from fedpace.serving.estimates import (
+    MAX_LOSS,
     LossChange,
     count_failures,
     estimate_paired_losses,
@@ -15,18 +17,30 @@ from fedpace.serving.estimates import (
 from fedpace.serving.history import REASONS_WITHOUT_RESULT
 from fedpace.serving.review import (
     ABSENCE_RATIO,
+    REQUEST_MARGIN,
     WORSE_NORMAL_VALUE,
     Reviewer,
     compute_change_ratio,
+    follow_tail,
     is_promising,
 )
 from fedpace.serving.state import (
+    HEAVY_CONCENTRATION,
+    INITIAL_STRICTNESS,
     Estimate,
     HoldCause,
 )
 
 _LAST_NORMAL_VALUE = 2.0  # For the only look at all of a small fleet's validators.
-_HEAVY_CONCENTRATION = 4.0  # Exponentially distributed losses have a concentration of 2.
+# With a heavy tail, a trial continues until its standard error is below the first share of the loss
+# or the second share of the change.
+_MAX_ERROR_RATIO, _MAX_CHANGE_SHARE = 0.05, 0.25
+# The limits on such a trial's requests: a count, and a share of the fleet's validators.
+_MAX_REQUEST_COUNT, _MAX_FLEET_SHARE = 2048, 0.5
+# Of that limit. A smaller first sample can lack the whole tail. A larger gain outweighs it.
+_FIRST_TRIAL_SHARE, _UNTRAINED_GAIN_RATIO = 1 / 8, 0.3
+_MIN_EFFECTIVE_COUNT = 16  # Of its reports, if each counts with its share of the loss.
+_MATERIAL_RATIO = 0.05
 _CLEAR_GAIN_RATIO, _CLEAR_GAIN_TRIAL_COUNT = 0.1, 3
 # Shares of the gate's age. Waiting for the first costs little; after the second, a newer
 # candidate is more promising than further reports.
@@ -40,7 +54,9 @@ class ValidationReviewer(Reviewer):
             groups.get_loss_pair(item.weight, item.observation) for item in self._sample.responses
         ]
         invitations, is_format_4 = self._trial.invitations.values(), self._is_format_4
-        loss = review.loss = estimate_paired_losses(pairs, gate.mean_loss, is_format_4=is_format_4)
+        loss = review.loss = estimate_paired_losses(
+            remove_constants(gate, pairs), gate.mean_loss, is_format_4=is_format_4
+        )
         review.groups = groups.estimate_groups(invitations, self._settings, is_format_4=is_format_4)
         # Reports beyond the sample count too, since one such loss makes the mean non-finite.
         reports = [
@@ -54,7 +70,9 @@ class ValidationReviewer(Reviewer):
             return DecisionReason.TOO_FEW_REPORTS
         if groups.is_significantly_worse(loss.estimate, tolerance):
             return DecisionReason.WORSE
-        repaying = groups.find_repaying_groups(gate, review.groups, loss.estimate)
+        repaying = groups.find_repaying_groups(
+            gate, review.groups, loss.estimate, is_format_4=is_format_4
+        )
         others = {name: item for name, item in review.groups.items() if name not in repaying}
         review.group = groups.find_harmed_group(gate, others, tolerance)
         if review.group is not None:
@@ -64,7 +82,15 @@ class ValidationReviewer(Reviewer):
             min(self._normal_value, _LAST_NORMAL_VALUE) if is_last else self._normal_value
         )
         age_seconds = gate.get_age_seconds(self._now_seconds)
-        if not is_last and max(gate.loss_concentration, loss.concentration) > _HEAVY_CONCENTRATION:
+        is_heavy = max(gate.loss_concentration, loss.concentration) > HEAVY_CONCENTRATION
+        if not (is_last or is_format_4):
+            required_count = self._compute_precise_count(loss, is_heavy=is_heavy)
+            if len(pairs) < required_count and self._request_reports(required_count):
+                return None
+            if is_heavy and len(pairs) >= required_count:
+                # The strictness compensates for many small trials, not for a few precise ones.
+                normal_value = self._normal_value = WORSE_NORMAL_VALUE
+        if not is_last and is_heavy:
             # The largest gains are then the few reports that matter, so they must not be cut off.
             loss = loss._replace(pessimistic=loss.unlimited)
             mean_loss = gate.mean_loss or abs(loss.unlimited_served_loss)
@@ -85,7 +111,8 @@ class ValidationReviewer(Reviewer):
                 loss.unlimited if has_limited_gain else loss.limited, normal_value
             )
         # A minority that reports false gains must not outweigh a regression on most devices.
-        is_costly = loss.typical_difference > tolerance * scale
+        # A repaying group shows that the gain lies with another speed class or cohort.
+        is_costly = loss.typical_difference > tolerance * scale and (is_format_4 or not repaying)
         if (is_costly and not groups.is_cost_justified(loss)) or (
             groups.is_majority_harmed(gate, loss)
         ):
@@ -94,10 +121,48 @@ class ValidationReviewer(Reviewer):
         is_waiting_free = self._duration_seconds < _FREE_WAIT_RATIO * age_seconds
         return self._judge_rare_groups(repaying, is_waiting_free)
 
+    def _compute_precise_count(self, loss: LossChange, *, is_heavy: bool) -> float:
+        """Return the report count that the changes' variance requires, and note that variance.
+
+        A sample without the large changes has a low variance, so earlier trials set a lower bound.
+        """
+        change, earlier = loss.unlimited, self._gate.change_variance
+        if not (scale := abs(loss.unlimited_served_loss)):
+            return 0.0
+        count, error = len(self._sample.responses), min(change.standard_error / scale, 1.0)
+        variance = follow_tail(earlier or 0.0, error * error * count, count)
+        self._review.change_variance, first_count = variance, 0.0
+        if earlier is None and (is_heavy or -_UNTRAINED_GAIN_RATIO * scale < change.value < 0):
+            first_count = _FIRST_TRIAL_SHARE * self._get_max_precise_count()
+        # After a trial without a gain, a gain is likelier to come from a sample without the tail.
+        is_repeated = self._gate.strictness > INITIAL_STRICTNESS and change.value < 0
+        if not (is_heavy or is_repeated):
+            return first_count
+        max_error = max(_MAX_ERROR_RATIO, _MAX_CHANGE_SHARE * abs(change.value) / scale)
+        effective_count = _MIN_EFFECTIVE_COUNT * loss.concentration
+        return max(first_count, variance / (max_error * max_error), effective_count)
+
+    def _get_max_precise_count(self) -> float:
+        validator_count = self._fleet.sampling_ratio * self._fleet.known_validator_count
+        hourly_count = self._settings.max_reports_per_hour
+        return min(_MAX_REQUEST_COUNT, _MAX_FLEET_SHARE * validator_count, hourly_count)
+
+    def _request_reports(self, required_count: float) -> bool:
+        """Return whether more reports can be expected, also beyond the trial's usual limit."""
+        request_count, max_count = len(self._trial.invitations), self._get_max_precise_count()
+        if request_count >= max_count:
+            return not self._sample.is_settled
+        if request_count < REQUEST_MARGIN * required_count or self._are_requests_overdue():
+            limit = min(REQUEST_MARGIN * max(required_count, request_count), max_count)
+            self._review.request_limit = max(self._review.request_limit, math.ceil(limit))
+        return True
+
     def _judge_confirmation(self, loss: LossChange) -> DecisionReason:
         """The validators are one group of the fleet, which need not gain but must not be harmed."""
         review, gate, tolerance = self._review, self._gate, self._settings.max_regression_ratio
         served_loss, change = loss.unlimited_served_loss, loss.unlimited
+        if served_loss > MAX_LOSS / 2 and not change.value:  # No report is usable.
+            return DecisionReason.TOO_FEW_REPORTS
         review.groups[groups.VALIDATOR_GROUP] = replace(
             loss.estimate,
             served_loss=served_loss,
@@ -114,7 +179,9 @@ class ValidationReviewer(Reviewer):
         if estimate and groups.exceeds_lowest_loss(
             gate, groups.VALIDATOR_GROUP, estimate, tolerance
         ):
-            is_worse = groups.is_significantly_worse(estimate, tolerance)
+            # The reports of one or two devices are never significant.
+            is_material = change.value > _MATERIAL_RATIO * abs(served_loss)
+            is_worse = is_material or groups.is_significantly_worse(estimate, tolerance)
             return DecisionReason.WORSE if is_worse else DecisionReason.NOT_BETTER
         review.group = groups.find_harmed_group(gate, others, tolerance)
         return DecisionReason.GROUP_WORSE if review.group else DecisionReason.ACCEPTED

@@ -1,5 +1,7 @@
 """M3 where some jobs diverge, and no device reports a loss."""
 
+import functools
+
 import numpy as np
 import pytest
 
@@ -7,6 +9,7 @@ from tests.policy.properties.fleets import simulate_fleet
 from tests.policy.properties.quadratic_task import QuadraticTask
 
 
+@functools.cache
 def compute_peak_ratios(device_count, diverging_share, hours):
     """Return the highest served loss over that of an optimal start, for four seeds."""
 
@@ -28,8 +31,13 @@ def test_diverging_jobs_of_a_very_small_fleet_are_withheld(device_count):
     assert np.median(compute_peak_ratios(device_count, 0.4, 48)) <= 1.05
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a few jobs give skewed slopes")
+def test_diverging_jobs_of_five_devices_are_withheld_with_every_seed():
+    assert max(compute_peak_ratios(5, 0.4, 48)) <= 1.05
+
+
 def test_window_without_a_diverging_job_does_not_look_better():
-    assert np.mean(compute_peak_ratios(50, 0.15, 12)) <= 2
+    assert max(compute_peak_ratios(50, 0.15, 12)) <= 1.05
 
 
 def test_occasional_diverging_jobs_do_not_raise_the_served_loss():

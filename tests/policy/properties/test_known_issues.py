@@ -1,5 +1,7 @@
 """Cases in which the default policy still breaks M2, M3 or M4."""
 
+import functools
+
 import numpy as np
 import pytest
 
@@ -199,15 +201,21 @@ def test_overfitting_does_not_make_a_pretrained_model_worse():
     assert losses.max() <= 1.05 * losses[0]
 
 
-@expect_failure("the slow loop converges slowly, and the gate refuses larger steps toward it")
-def test_class_of_slow_devices_ends_as_at_equal_speeds():
-    def compute_minority_loss(**fields):
-        task, cohorts = TwoOptimaTask("validation", distance=0.3), create_two_cohorts(**fields)
-        result = simulate_fleet(task, 0, 6, device_count=100, cohorts=cohorts)
-        return result.samples[-1].inference.class_losses[1]
+@functools.cache
+def compute_slow_class_ratio():
+    """Return the loss of the slow devices' class over its loss at the fleet's optimum."""
+    task = TwoOptimaTask("validation", distance=0.3)
+    cohorts = create_two_cohorts(training_seconds=Distribution(2400, 3600))
+    result = simulate_fleet(task, 0, 6, device_count=100, cohorts=cohorts)
+    loss = result.samples[-1].inference.class_losses[1]
+    return loss / task.evaluate(task.optimum).class_losses[1]
 
-    slow_loss = compute_minority_loss(training_seconds=Distribution(2400, 3600))
-    assert slow_loss <= 1.05 * compute_minority_loss()
+
+@pytest.mark.parametrize(
+    "max_ratio", [1.2, pytest.param(1.1, marks=expect_failure("the slow loop converges slowly"))]
+)
+def test_class_of_slow_devices_ends_near_its_loss_at_the_optimum(max_ratio):
+    assert compute_slow_class_ratio() <= max_ratio
 
 
 @pytest.mark.parametrize("seed", [1, 3])

@@ -1,0 +1,16 @@
+# A few validators lost their veto, or held every gain
+
+**Found by** an independent tester (a model), checking the fix of [probes that overruled validators](probes-overrule-validators.md). That fix caused these bugs, or left them.
+
+| Symptom | Cause | Fix |
+|---|---|---|
+| One offline validator of three held every gain, and two refusals were discarded | A confirmation needed three reports | One suffices, once the others have been awaited |
+| A validator refused and missed one request, and probes served the model | Any confirmation without a result ended validation, and one report was never `worse` | Only `maximum_interval_seconds` of silence end it. A rise of over 5% is `worse` |
+| After the timeout, probes served what the validators had found worse | Probes overwrote `has_found_harm` | The validators' refusal has its own field |
+| One of two validators reported NaN for both models, which hid the other's harm | Half of the reports counted as a majority | Such a report never counts, and exactly half is no majority |
+| In a fleet of 4,400, the first validator decided alone | The panel's sample lacked all three | A trial allows for validators outside the panel |
+| A confirmation that was open when thresholds were configured skipped them | The change of mode kept the trial | It cancels the trial |
+
+**Cost.** While a known validator is offline, or the fleet has over 4,096 devices and too few validators for a full sample, a confirmation waits for four times `report_timeout_seconds`, an hour by default.
+
+**Test.** `tests/serving/test_evidence_switch.py`.
