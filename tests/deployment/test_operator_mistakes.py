@@ -72,7 +72,7 @@ def test_copied_node_files_are_synced_before_the_node_runs(directory, monkeypatc
 
 
 def test_pause_fails_while_updates_stay_pending(directory, monkeypatch):
-    status = SimpleNamespace(version=4, pending_count=3)
+    status = SimpleNamespace(version=4, pending_count=3, is_paused=True)
     monkeypatch.setattr("fedpace.deployment.sources.call_admin_api", lambda *arguments: status)
     with pytest.raises(UnavailableError, match="3 updates are still pending at version 4"):
         pause_uploads(directory, is_confirmed=True)
