@@ -105,6 +105,18 @@ def test_tolerated_regressions_of_a_cohort_do_not_add_up_over_commands(assignmen
     assert driver.gate.decisions[-1].group == "cohort:rural"
 
 
+def test_regressions_add_up_over_promotions_of_versions_that_a_later_one_replaced():
+    driver, get_served_loss = create_cohort_driver(
+        lambda step: 1.006**step, lambda step: 0.97**step, "rollout.promotion=manual"
+    )
+    for _ in range(8):
+        first, second = driver.run_trial(1200), driver.run_trial(1200)
+        if first.reason == "accepted":
+            change_channels(driver.coordinator, "promote", version=first.candidate_version)
+    assert 1 < get_served_loss() < 1.04
+    assert second.group == "cohort:rural"
+
+
 def test_gains_that_were_never_served_excuse_no_regression():
     driver, _ = create_cohort_driver(
         lambda step: (1.0, 0.7, 0.7, 0.7, 0.7, 0.7, 0.7, 1.3)[step],

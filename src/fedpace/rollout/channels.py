@@ -26,7 +26,7 @@ from fedpace.rollout.settings import MAX_STAGE_COUNT
 from fedpace.rollout.state import Abort, Channels, Offer, Pin, Release
 from fedpace.rollout.withdrawals import record_withdrawal
 from fedpace.serving.groups import reset_accepted_changes
-from fedpace.serving.regressions import copy_regressions
+from fedpace.serving.regressions import copy_regressions, derive_regressions
 
 FORMAT_MESSAGE = "pins and channels need format_version=4, so every member must run this release"
 _MAX_REACHED_COUNT = 4 * MAX_STAGE_COUNT
@@ -119,6 +119,9 @@ def find_offer(metadata: Metadata, record: ChannelRecord) -> Offer | None:
     weights = record.weights or metadata.list_live_inference()[record.version]
     offers = {item.version: item for item in metadata.channels.list_offers()}
     offer = offers.get(record.version, Offer(record.version, weights))
+    if record.version not in offers and metadata.format_version >= 5:
+        sums = derive_regressions(metadata.serving, record.version, metadata.inference_version)
+        offer = Offer(record.version, weights, regressions=sums)
     # An operator overrules the gate in force, and the coordinator does not.
     approval = offer.approval if record.cause else approvals.build_approval(metadata)
     return msgspec.structs.replace(offer, weights=weights, approval=approval)

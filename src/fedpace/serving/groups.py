@@ -213,6 +213,10 @@ def record_acceptance(
     gate: ServingGate, change: LossChange, estimates: dict[str, Estimate]
 ) -> None:
     gate.median_ratio = max(1.0, gate.median_ratio * _compute_median_ratio(gate, change))
+    record_group_changes(gate, estimates)
+
+
+def record_group_changes(gate: ServingGate, estimates: dict[str, Estimate]) -> None:
     for name, estimate in estimates.items():
         if (history := gate.groups.get(name)) is not None:
             history.accepted_change, history.accepted_variance = _sum_changes(history, estimate)
