@@ -36,5 +36,5 @@ async def test_etcd_does_not_restart_on_files_that_could_not_be_rewritten(
         if is_cold_start:
             await ColdMember(member, Mock(), Mock()).start(Mock(initial_cluster=None))
         else:
-            await CatchUp(member, Mock(), Mock(), Mock()).receive_snapshot([])
+            await CatchUp(member, Mock(), Mock(), Mock(), Mock()).receive_snapshot([])
     member.start_process.assert_not_called()

@@ -9,6 +9,7 @@ import structlog
 from fedpace.errors import CorruptionError, UnavailableError
 from fedpace.ledger.records import Member
 from fedpace.log.etcd import keyspace, membership, wal
+from fedpace.log.etcd.gate_client import GateClient
 from fedpace.log.etcd.gateway import Gateway, get_peer_url
 from fedpace.log.etcd.member import LocalMember
 from fedpace.log.etcd.process import InitialCluster, read_etcd_release
@@ -28,6 +29,7 @@ class CatchUp:
         self,
         member: LocalMember,
         gateway: Gateway,
+        client: GateClient,
         changes: VoterChanges,
         restart_timeout: Callable[[], None],
     ) -> None:
@@ -35,6 +37,7 @@ class CatchUp:
         self._restart_timeout = restart_timeout
         self._member = member
         self._gateway = gateway
+        self._client = client
         self._changes = changes
         # The last rejoin did not get a usable database, so the next one asks the other member.
         self._is_leader_suspect = False
@@ -133,7 +136,10 @@ class CatchUp:
         leader = await membership.find_leader(gateway, others)
         self._leader_name = leader.name
         await keyspace.commit_barrier(gateway, leader)
-        await verify_records(gateway, leader)
+        try:
+            await self._client.verify_records(leader.name)
+        except UnavailableError:  # From here it takes a round trip for every 127 records.
+            await verify_records(gateway, leader)
         settled = await self._changes.isolate_pair(current, others)
         reach_failpoint("gate.after_remove")
         self._restart_timeout()

@@ -9,7 +9,7 @@ from typing import TypeVar
 
 import msgspec
 
-from fedpace.errors import UnavailableError
+from fedpace.errors import CorruptionError, UnavailableError
 from fedpace.ledger.records import Member
 from fedpace.log.etcd.failover import start_task
 from fedpace.log.etcd.gate_messages import (
@@ -26,6 +26,7 @@ from fedpace.log.etcd.gate_messages import (
     STOP_CALL,
     STORE_ROSTER_CALL,
     VERIFY_CALL,
+    VERIFY_RECORDS_CALL,
     Command,
     ExtendLogCommand,
     ReadLogCommand,
@@ -105,6 +106,12 @@ class GateClient:
         return await self._call_voter(
             name, REACHABLE_CALL, None, list[str], _BARRIER_TIMEOUT_SECONDS
         )
+
+    async def verify_records(self, name: str) -> None:
+        """Have the voter read its own member's records. Raise CorruptionError if one is damaged."""
+        await self.read_status(name)  # A paused supervisor must not cost the command's timeout.
+        if damage := await self._call_voter(name, VERIFY_RECORDS_CALL, None, str):
+            raise CorruptionError(damage)
 
     async def request_roster_store(self, name: str) -> int:
         """Return the epoch in the voter's roster file, after it has read the current roster."""

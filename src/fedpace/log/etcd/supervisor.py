@@ -22,9 +22,9 @@ import msgspec
 import structlog
 from yarl import URL
 
-from fedpace.errors import FedpaceError, UnavailableError
+from fedpace.errors import CorruptionError, FedpaceError, UnavailableError
 from fedpace.ledger.records import Member
-from fedpace.log.etcd import keyspace, membership, wal
+from fedpace.log.etcd import keyspace, membership, verification, wal
 from fedpace.log.etcd.candidacy import Candidacy
 from fedpace.log.etcd.catch_up import CatchUp
 from fedpace.log.etcd.cold_member import ColdMember
@@ -46,6 +46,7 @@ from fedpace.log.etcd.gate_messages import (
     STOP_CALL,
     STORE_ROSTER_CALL,
     VERIFY_CALL,
+    VERIFY_RECORDS_CALL,
     Command,
     ExtendLogCommand,
     Phase,
@@ -134,6 +135,7 @@ class EtcdSupervisor:
             STOP_CALL: self._handle_stop,
             START_CALL: self._handle_start,
             VERIFY_CALL: self._handle_verify,
+            VERIFY_RECORDS_CALL: self._handle_verify_records,
             READ_LOG_CALL: self._handle_read_log,
             EXTEND_LOG_CALL: self._handle_extend_log,
             ROSTER_CALL: self.rosters.answer_call,
@@ -147,7 +149,9 @@ class EtcdSupervisor:
         self.client = GateClient(self._node_name, [], peer_client, self._handlers)
         self._member = LocalMember(member_directory, own_member, tls, self._gateway)
         self.changes = VoterChanges(self._gateway, self.client, self.rosters, announce_roster)
-        self._catch_up = CatchUp(self._member, self._gateway, self.changes, self._restart_timeout)
+        self._catch_up = CatchUp(
+            self._member, self._gateway, self.client, self.changes, self._restart_timeout
+        )
         self._cold_member = ColdMember(self._member, self._gateway, self.client)
         self._health = HealthMonitor(self._member, self._gateway, self.client)
         self._coordinator = ColdStartCoordinator(self.client, self.rosters)
@@ -506,6 +510,13 @@ class EtcdSupervisor:
         async with self._lock_stopped_member(msgspec.msgpack.decode(body, type=Command)):
             self._start_activity("starting", self._run_verification)
         return msgspec.msgpack.encode(self.get_status())
+
+    async def _handle_verify_records(self, _: bytes) -> bytes:
+        try:
+            await verification.verify_records(self._gateway, self._member.voter)
+        except CorruptionError as error:
+            return msgspec.msgpack.encode(str(error))
+        return msgspec.msgpack.encode("")
 
     async def _handle_read_log(self, body: bytes) -> bytes:
         command = msgspec.msgpack.decode(body, type=ReadLogCommand)

@@ -87,15 +87,25 @@ async def verify_received_data(
         return await _read_local_fingerprint(gateway, voter, get_peer_url(voter), own.revision)
 
     found = await asyncio.gather(*map(read_voter_fingerprint, voters))
+    own_fingerprints = [own]
     if any(item.compact_revision != own.compact_revision for item in found):
+        # Between distant sites, a new attempt would often meet the next trim.
+        own_fingerprints.append(
+            await _read_local_fingerprint(gateway, receiver, peer_url, own.revision)
+        )
+    if {item.compact_revision for item in found} - {
+        item.compact_revision for item in own_fingerprints
+    }:
         raise UnavailableError(f"etcd was compacted after compact_revision={own.compact_revision}")
-    equal_voters = [voter for voter, item in zip(voters, found, strict=True) if item == own]
+    equal_voters = [
+        voter for voter, item in zip(voters, found, strict=True) if item in own_fingerprints
+    ]
     if not equal_voters:
         raise CorruptionError(f"the received data has {own}, but the other members' has {found}")
     if len(equal_voters) < len(others):
         # The equal one may have sent the snapshot, and be damaged.
         await verify_records(gateway, equal_voters[0])
-        if await read_voter_fingerprint(equal_voters[0]) != own:
+        if await read_voter_fingerprint(equal_voters[0]) not in own_fingerprints:
             raise UnavailableError(f"the data of node={equal_voters[0].name} changed in its check")
 
 
