@@ -8,8 +8,10 @@
 
 **Fix** (format 5). A device's defect affects either model, so huge losses count once the candidate has more of them than the served weights. A surplus of non-finite ones makes the decision `worse`. Equal reports count. The exception is a loss that is the same for both models and above ten times the median: it changes no difference, but would widen the tolerances. After a harmful trial, a small fleet's next trial waits for all online validators, not for 90%, since each trial was a chance to omit the harmed device.
 
+Probes had the same mistake: each arm dropped its huge and missing losses. If only the candidate's arm has them, the trial now accepts nothing, and six make it `worse` (`test_unusable_losses_are_harm_if_only_the_candidate_has_them`).
+
 **Regression.** Another tester (a model) showed that a fifth of the devices with the constants 9.0 and 0.1 then excused 150 small regressions, 30% in all. A repeated gain is now discarded once a trial has accepted it (`test_constant_false_gain_of_a_fifth_serves_no_growing_regression`).
 
-**Cost.** Firmware that always fails on its second model now holds the served model, and firmware with a constant false gain counts for one acceptance. Valid devices send the same reports until then. Losses that fail at random for either model cancel, so they cost some trials.
+**Cost.** Firmware that always fails on its second model now holds the served model, and firmware with a constant false gain counts for one acceptance. Valid devices send the same reports until then. If 2% of all losses failed at random, 8 of 28 trials ended without an acceptance, so the surplus must now exceed what the served weights' own failures explain.
 
 **Test.** `test_equal_or_non_finite_harm_to_a_fifth_of_the_fleet_is_withheld` and the following tests in `tests/serving/test_decisions.py`. They replace three cases of `test_a_fifth_of_absurd_validators_changes_no_outcome`, which required the bug.

@@ -25,6 +25,20 @@
 - The audit's prototype compared each cluster's contacts with its size. Where slow devices have their own data, its score stayed at 30 to 79 without any outage, against at most 3 for the test above.
 - Gains above 10% were first exempt from the wait. On `convolution`, the present devices gained that much while the fleet lost 11.5%, so the exemption was removed.
 
+- The share of all devices that miss a contact would need no clusters. Without any outage it wandered between 24 and 50% in large fleets, because a gap also spans a job, so it was not used.
+
+**Other tasks and seeds.** These single runs were not used for the fix. They include the larger trials of [another fix](trials-ignore-the-variance.md).
+
+| Task, devices, region, start, evidence | Release 0.4.0 | After |
+|---|---|---|
+| `convolution`, 120,000, 20%, minute 15, validation | 1.396 | 1.000, with no version served yet |
+| `recurrent`, 30,000, 10%, minute 60, validation | 1.745 | **1.390** |
+| `autoencoder`, 60,000, 8%, minute 36, probes | 1.156 | 1.084; both peaks precede the outage |
+| `forecaster`, 1,000, 5%, minute 36, validation | 1.000 | 1.000, but a loss of 0.0215 instead of 0.0156 |
+| `forecaster`, 1,200, 12%, minute 60, probes | 1.000 | 1.000 |
+
+**What remains.** On `recurrent`, the census took 32 minutes to notice the outage, presumably because one update per device does not separate the region. `test_unlabelled_region_with_indistinct_updates_is_not_forgotten` is expected to fail. So is `test_region_of_five_devices_is_absent`: 5 of 15 devices were suspected only briefly, in three of eight synthetic fleets.
+
 **Cost.** An acceptance takes about four minutes longer in a large fleet. Until a region with gaps of two hours has made its second contact, it looks absent, and held the model for half of its first three hours in a synthetic fleet. The ledger gets 9 bytes for each logged check-in.
 
 **Test.** `test_unlabelled_region_of_a_tenth_is_not_forgotten`, `test_small_region_is_suspected_until_its_absence_is_certain` and `test_validators_without_a_job_leave_room_in_the_panel`.

@@ -51,7 +51,7 @@ def draw_probe(generator, changes, position, is_normalized, groups):
     )
 
 
-def run_trial(seed, changes, is_normalized, groups, has_losses):
+def run_trial(seed, changes, is_normalized, groups, has_losses, change_probe=None):
     """Return the decision after a series of gains, which has confirmed the slopes."""
     generator = np.random.default_rng(seed)
     gate = ServingGate(strictness=1, slope_scale=1.0, has_gradients=True)
@@ -65,6 +65,8 @@ def run_trial(seed, changes, is_normalized, groups, has_losses):
             arm = index % len(PROBE_POSITIONS)
             probe = draw_probe(generator, changes, PROBE_POSITIONS[arm], is_normalized, groups)
             probe.training_loss = probe.training_loss if has_losses else None
+            if change_probe:
+                change_probe(generator, probe, PROBE_POSITIONS[arm])
             invitation = Invitation(str(index), 0.0, 1, 60.0, False, arm=arm, observation=probe)
             trial.invitations[str(index)] = invitation
         trial.report_count = len(trial.invitations)
@@ -97,6 +99,18 @@ def test_slopes_await_the_twentieth_of_the_fleet_that_holds_the_loss(is_normaliz
     changes = np.array([-0.1, 0.137])
     assert np.average(changes, weights=np.multiply(*_RARE_HOLDERS)) == pytest.approx(0.08, abs=1e-3)
     assert count_acceptances(changes, is_normalized, _RARE_HOLDERS, 40, has_losses) <= 1
+
+
+@pytest.mark.parametrize("failed_loss", [None, 1e9])
+@pytest.mark.parametrize(("positions", "is_harm"), [((1.0,), True), (PROBE_POSITIONS, False)])
+def test_unusable_losses_are_harm_if_only_the_candidate_has_them(positions, is_harm, failed_loss):
+    def fail_probe(generator, probe, position):
+        if position in positions and generator.random() < 0.25:
+            probe.training_loss = failed_loss
+
+    arguments = [-0.2, -0.2], False, (_SHARES, _LOSSES), True, fail_probe
+    count = sum(run_trial(seed, *arguments) == "accepted" for seed in range(40))
+    assert count <= 1 if is_harm else count >= 36
 
 
 def test_gain_of_all_devices_is_accepted_despite_rare_holders_of_the_loss():

@@ -144,6 +144,19 @@ def test_losses_that_fail_at_random_for_either_model_do_not_hold_gains():
     assert driver.metadata.inference_version > 0
 
 
+def test_rare_random_failures_seldom_make_a_gain_count_as_worse():
+    class FlakyDriver(GateDriver):
+        def compute_losses(self, validator, trial):
+            losses = super().compute_losses(validator, trial)
+            return [math.nan if self._generator.random() < 0.02 else item for item in losses]
+
+    driver = FlakyDriver(FLEET, lambda _, version: 0.95**version)
+    driver.check_in(FLEET[0])
+    driver.run_fleet(3 * HOUR, version_seconds=120)
+    reasons = [decision.reason for decision in driver.gate.decisions]
+    assert reasons.count("accepted") >= 0.85 * len(reasons) > 20
+
+
 @pytest.mark.parametrize("losses", [(9.0, 0.1), (0.1, 9.0), (0.0, 0.0)])
 def test_equal_reports_count_like_nearly_equal_ones(losses):
     generator = random.Random(0)

@@ -2,6 +2,7 @@
 
 import math
 
+import numpy as np
 import pytest
 from msgspec.structs import replace
 
@@ -9,10 +10,13 @@ from fedpace.ledger import records
 from fedpace.ledger.devices import compute_device_key
 from fedpace.ledger.snapshot import encode_snapshot
 from fedpace.protocol.messages import Feature
+from fedpace.rollout.promotion import build_due_record
+from fedpace.serving.census import panel
 from fedpace.serving.census.coverage import represents_fleet
 from fedpace.serving.census.state import Census, Trait
 from fedpace.serving.check_ins import build_job_record, should_ask_device
 from fedpace.serving.requests import is_confirming
+from tests.rollout.test_pins import prepare_pin
 from tests.serving.test_probes import DEVICE_COUNT, ProbedFleet
 from tests.support.validation import replay_log
 
@@ -119,6 +123,30 @@ def test_few_validators_that_leave_hold_gains_only_after_finding_harm(
     assert (fleet.state.inference_version > version) == is_served
 
 
+def test_few_validators_in_the_canary_channel_are_not_silent():
+    fleet = ValidatingFleet(3, 0.98, maximum_interval_seconds=100)
+    settings = fleet.state.settings
+    settings = replace(settings, rollout=replace(settings.rollout, stages=("99%",)))
+    assert fleet.apply_record(records.SettingsRecord(fleet.state.control_epoch, settings))
+    while not fleet.list_evidence("accepted"):
+        fleet.train_version()
+    incarnation = fleet.state.metadata.incarnations["first"]
+    record = build_due_record(fleet.state.metadata, "first", incarnation, fleet.get_time())
+    assert fleet.apply_record(record) and fleet.state.metadata.channels.release is not None
+    fleet.train_versions(200)
+    assert set(fleet.list_evidence("accepted")) == {"validation"}
+
+
+def test_refusal_outlasts_a_pin_of_the_served_weights():
+    fleet = ValidatingFleet(3, 1.05, maximum_interval_seconds=100)
+    while not fleet.list_evidence("worse"):
+        fleet.train_version()
+    fleet.validator_ids = []
+    assert fleet.apply_record(prepare_pin(fleet))
+    fleet.train_versions(200)
+    assert not fleet.list_evidence("accepted")
+
+
 def test_missed_request_does_not_end_validation():
     fleet = ValidatingFleet(1, 0.98, report_timeout_seconds=20)
     while not fleet.state.inference_version:
@@ -177,11 +205,17 @@ def test_required_mode_cancels_an_open_confirmation():
     assert fleet.state.gate.trial is None
 
 
-def test_device_that_has_only_uploaded_does_not_count_against_the_validators():
+@pytest.mark.parametrize("is_exclusion", [False, True], ids=["upgrade", "exclusion"])
+def test_device_that_has_only_uploaded_does_not_count_against_the_validators(is_exclusion):
     """An upgrade or an exclusion empties the census while jobs are in progress."""
     fleet = ValidatingFleet(DEVICE_COUNT, 1.02)
     fleet.train_versions(5)
-    census = fleet.state.metadata.census = Census()
+    census = fleet.state.metadata.census
+    if is_exclusion:  # It keeps the clusterings and the other devices.
+        keys = [compute_device_key(name)[0] for name in DEVICE_IDS[4:]]
+        panel.remove_devices(census, np.isin(panel.get_rows(census)["key"], keys))
+    else:
+        census = fleet.state.metadata.census = Census()
     fleet.unlogged_ids = DEVICE_IDS[4:]
     fleet.train_versions(30)
     assert {item.evidence for item in fleet.state.gate.decisions} == {"validation"}

@@ -8,7 +8,7 @@ from fedpace.errors import CorruptionError
 from fedpace.ledger import records
 from fedpace.ledger.snapshot import encode_snapshot
 from fedpace.serving import loss_review, trials
-from fedpace.serving.census import panel
+from fedpace.serving.census import absence, panel
 from fedpace.serving.census.absence import has_cohort_departed
 from fedpace.serving.census.state import Census
 from fedpace.serving.loss_level import is_rise_excluded
@@ -68,6 +68,15 @@ def test_trials_verify_the_weights_that_the_losses_have_served(fleet):
     assert verified[0].candidate_loss < verified[0].served_loss
     state, _ = replay_log(fleet, fleet.log)
     assert encode_snapshot(state)[0] == encode_snapshot(fleet.state)[0]
+
+
+def test_slow_trial_does_not_replace_better_weights_that_the_losses_have_served(monkeypatch):
+    """The wait for a large panel's contacts lets the losses overtake a trial's baseline."""
+    monkeypatch.setattr(absence, "_MIN_PRESENCE_COUNT", 512)
+    fleet = BusyFleet(SwitchableTask("loss"))
+    while fleet.state.gate.baseline is None:
+        fleet.run_ticks(10)
+    test_rising_losses_serve_no_harmful_candidate(fleet)
 
 
 def test_rising_losses_serve_no_harmful_candidate(fleet):

@@ -56,6 +56,13 @@ def test_unlabelled_region_of_a_tenth_is_not_forgotten():
     assert row["peak_ratio"] <= 1.05
 
 
+@pytest.mark.timeout(300)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its clusters are too indistinct")
+def test_unlabelled_region_with_indistinct_updates_is_not_forgotten():
+    row = measure_outage("recurrent", 30_000, 65, True, 1.0, 0.1, duration_hours=1.5)
+    assert row["peak_ratio"] <= 1.05
+
+
 def test_departed_cohort_is_named_and_awaited_for_an_hour():
     driver, _ = start_outage("region")
     driver.run_fleet(HOUR - 120, version_seconds=60)

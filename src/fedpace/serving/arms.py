@@ -16,6 +16,7 @@ from fedpace.serving.estimates import (
     compute_quantile,
     estimate_arm_losses,
     estimate_slopes,
+    select_plausible_losses,
 )
 from fedpace.serving.sample import Response
 from fedpace.serving.state import CANDIDATE_ARM, SERVED_ARM
@@ -42,6 +43,12 @@ def list_losses(responses: Sequence[Response]) -> list[ArmValue]:
         for weight, invitation, observation, _ in responses
         if observation.training_loss is not None
     ]
+
+
+def count_unusable_losses(responses: Sequence[Response]) -> int:
+    """Return the probes whose loss is huge or missing. The ledger stores no non-finite loss."""
+    losses = list_losses(responses)
+    return len(responses) - len(losses and select_plausible_losses(losses))
 
 
 def estimate_arm_slopes(arms: Sequence[Sequence[Response]]) -> SlopeChange | None:

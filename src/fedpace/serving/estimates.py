@@ -166,7 +166,7 @@ def estimate_arm_losses(
     """Compare the losses of devices that were given either model at random."""
     if min(len(served), len(candidate)) < _MIN_ARM_COUNT:
         return None
-    arms = [_select_plausible_losses(arm) for arm in (served, candidate)]
+    arms = [select_plausible_losses(arm) for arm in (served, candidate)]
     # A limit of each arm's own would hide a candidate that multiplies a minority's loss.
     magnitudes = [[abs(item.value) for item in arm] for arm in arms]
     limit = _INFLUENCE_RATIO * max(compute_quantile(values, 0.8) for values in magnitudes)
@@ -334,7 +334,7 @@ def _compute_influence(magnitudes: Sequence[float], ratio: float = _INFLUENCE_RA
     return [limit / magnitude if 0 < limit < magnitude else 1.0 for magnitude in magnitudes]
 
 
-def _select_plausible_losses(arm: Sequence[ArmValue]) -> Sequence[ArmValue]:
+def select_plausible_losses(arm: Sequence[ArmValue]) -> Sequence[ArmValue]:
     limit = _compute_absurd_limit([item.value for item in arm])
     return [item for item in arm if abs(item.value) <= limit] or arm
 

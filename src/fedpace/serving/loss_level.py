@@ -117,8 +117,12 @@ def are_losses_serving(gate: ServingGate) -> bool:
         gate.baseline is not None
         and bool(gate.queue)
         and is_rise_excluded(level)
-        and not _is_level_above(level, level.reference)
+        and not is_above_reference(level)
     )
+
+
+def is_above_reference(level: LossLevel) -> bool:
+    return _is_level_above(level, level.reference)
 
 
 def get_level(level: LossLevel) -> float | None:

@@ -20,7 +20,7 @@ from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.ledger.updates import RESOLUTION_DTYPE, Outcome, get_role_norms
 from fedpace.serving import budget, groups, loss_review, requests, trials, usage
 from fedpace.serving.census import panel
-from fedpace.serving.estimates import limit_loss
+from fedpace.serving.estimates import count_failures, limit_loss
 from fedpace.serving.formats import is_format_4
 from fedpace.serving.hook import has_valid_verdict, record_evaluation
 from fedpace.serving.state import (
@@ -45,6 +45,7 @@ _MAX_SILENT_GAP_SHARE = 0.05
 _RETRY_RATIO = 5
 _MIN_WORK_FRACTION = 1e-6  # A smaller one can be 0 as a float32.
 _MAX_IDLE_EXPIRY_COUNT = 32
+_FAILURE_WINDOW = 256  # Reports.
 _CLASS_SLOPE_COUNT = 32  # Versions.
 
 
@@ -219,6 +220,9 @@ def apply_report(state: LedgerState, record: ValidationReportRecord) -> bool:
         limit_loss(record.candidate_loss),
         work_fraction=min(1.0, record.sample_count / _USUAL_SAMPLE_COUNT),
     )
+    if not is_format_4(metadata):
+        is_failure = count_failures([groups.get_loss_pair(1.0, invitation.observation)]) < 0
+        gate.failure_share += (is_failure - gate.failure_share) / _FAILURE_WINDOW
     gate.has_reports, gate.silence_seconds = True, 0.0
     gate.publication_seconds, gate.idle_expiry_count = None, 0
     groups.record_report(gate, invitation, metadata.settings.validation, now_seconds)
@@ -338,6 +342,8 @@ def _count_silence(metadata: Metadata) -> None:
         return
     if gate.next_evidence == Evidence.PROBES and requests.needs_confirmation(metadata):
         return  # Nobody is asked.
+    if requests.is_confirming(gate) and metadata.channels.release is not None:
+        return  # The few validators may all be in the canary channel.
     max_seconds = _MAX_SILENT_GAP_SHARE * settings.validator_timeout_seconds
     if not gate.has_reports:
         max_seconds = min(max_seconds, settings.maximum_interval_seconds / 2)

@@ -9,6 +9,7 @@ import math
 from fedpace.ledger.records import DecisionReason
 from fedpace.serving import groups
 from fedpace.serving.arms import (
+    count_unusable_losses,
     estimate_arm_slopes,
     estimate_rescaled_slopes,
     estimate_unlimited_slopes,
@@ -64,6 +65,7 @@ _REFUTING_REPORT_COUNT = 48
 _RESCALED_NORMAL_VALUE = 1.0  # Of the bound on the harm that `estimate_rescaled_slopes` shows.
 # Slopes decide only if the probes are expected to have this many of the devices that hold the loss.
 _HOLDER_COUNT, _MAX_TAIL_COUNT = 32, 256
+_WORSE_FAILURE_COUNT = 6  # By chance, so many are all in one of two arms in 1 of 64 trials.
 _MIN_TAIL_SHARE = 0.5  # Of the fleet's `compute_tail_ratio`.
 _MAX_PLAUSIBLE_TAIL = 2.0  # Exponentially distributed losses have a tail ratio of 1.4.
 _MAX_RECENT_LOSS_SHARE, _COLLAPSED_LOSS_SHARE = 0.5, 0.25  # Of the served loss.
@@ -135,6 +137,18 @@ class ProbeReviewer(Reviewer):
         return slopes is not None and slopes.mean.get_upper_bound(PROMISING_NORMAL_VALUE) < 0
 
     def _judge_sample(self) -> DecisionReason | None:
+        """The estimates omit unusable losses, which are harm if only the candidate has them."""
+        reason, arms = self._judge_estimates(), split_arms(self._sample.responses)
+        if reason != DecisionReason.ACCEPTED or self._is_format_4:
+            return reason
+        failure_count = count_unusable_losses(arms[CANDIDATE_ARM])
+        if not failure_count or count_unusable_losses(arms[SERVED_ARM]):
+            return reason
+        if failure_count >= _WORSE_FAILURE_COUNT:
+            return DecisionReason.WORSE
+        return None if self._request_more(MAX_GROWTH_RATIO) else DecisionReason.NOT_BETTER
+
+    def _judge_estimates(self) -> DecisionReason | None:
         review, arms = self._review, split_arms(self._sample.responses)
         self._has_risen = self._has_training_loss_risen(arms[SERVED_ARM])
         # Losses that may not represent the fleet still count if they contradict the slopes.

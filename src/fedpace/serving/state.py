@@ -250,6 +250,7 @@ class ServingGate(GateBase):
     change_variance: float | None = None
     # Gains that several devices reported alike in accepted trials; see `constant_reports.py`.
     accepted_constants: list[tuple[float, float]] = []
+    failure_share: float = 0.0  # Of recent reports: those that are non-finite only when served.
     loss_level: LossLevel = msgspec.field(default_factory=LossLevel)
     median_ratio: float = 1.0  # The rise of the median device's loss that acceptances have caused.
     groups: dict[str, GroupHistory] = {}

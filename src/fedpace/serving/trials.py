@@ -21,7 +21,12 @@ from fedpace.serving.estimates import compute_quantile
 from fedpace.serving.fleet import FleetView, describe_fleet
 from fedpace.serving.formats import is_format_4
 from fedpace.serving.history import MAX_SUMMARY_COUNT, REASONS_WITHOUT_RESULT, append_decision
-from fedpace.serving.loss_level import are_losses_serving, get_level, record_claimed_gain
+from fedpace.serving.loss_level import (
+    are_losses_serving,
+    get_level,
+    is_above_reference,
+    record_claimed_gain,
+)
 from fedpace.serving.probe_review import ProbeReviewer
 from fedpace.serving.regressions import copy_regressions, restore_regressions
 from fedpace.serving.review import Review, get_request_limits, record_loss_tail
@@ -129,7 +134,11 @@ def review_trial_if_due(state: LedgerState, evidence: Evidence) -> None:
         return
     is_unserved = trial.candidate.version > metadata.inference_version
     is_gain = evidence == Evidence.PROBES and review.reason == DecisionReason.ACCEPTED
-    if is_gain and is_unserved and requests.needs_confirmation(metadata):
+    # The losses have served weights since the start, and the candidate may be worse than those.
+    may_regress = gate.baseline is not None and is_above_reference(gate.loss_level)
+    if is_gain and is_unserved and may_regress and not is_format_4(metadata):
+        review.reason = DecisionReason.CANCELLED
+    elif is_gain and is_unserved and requests.needs_confirmation(metadata):
         _request_confirmation(metadata, trial, review)
         return
     decision = _end_trial(metadata, trial, review.reason, review)
@@ -201,12 +210,12 @@ def restart_gate(metadata: Metadata, regressions: Regressions | None = None) -> 
     """
     cancel_trial(metadata)
     gate = metadata.serving
-    gate.strictness, gate.have_validators_refused = max(gate.strictness, INITIAL_STRICTNESS), False
-    gate.accepted_constants = []
+    gate.strictness = max(gate.strictness, INITIAL_STRICTNESS)
     gate.slope_scale, gate.pooled_loss, gate.loss_level = None, None, LossLevel()
     gate.served_time_seconds, gate.update_count = metadata.time_seconds, 0
     if regressions is None:
         gate.has_found_harm, gate.loss_excess = False, 0.0
+        gate.have_validators_refused, gate.accepted_constants = False, []
         for history in gate.groups.values():
             history.changes.clear()
         groups.reset_accepted_changes(gate)

@@ -40,6 +40,7 @@ _MAX_REQUEST_COUNT, _MAX_FLEET_SHARE = 2048, 0.5
 # Of that limit. A smaller first sample can lack the whole tail. A larger gain outweighs it.
 _FIRST_TRIAL_SHARE, _UNTRAINED_GAIN_RATIO = 1 / 8, 0.3
 _MIN_EFFECTIVE_COUNT = 16  # Of its reports, if each counts with its share of the loss.
+_FAILURE_NORMAL_VALUE = 2.0
 _MATERIAL_RATIO = 0.05
 _CLEAR_GAIN_RATIO, _CLEAR_GAIN_TRIAL_COUNT = 0.1, 3
 # Shares of the gate's age. Waiting for the first costs little; after the second, a newer
@@ -54,15 +55,19 @@ class ValidationReviewer(Reviewer):
             groups.get_loss_pair(item.weight, item.observation) for item in self._sample.responses
         ]
         invitations, is_format_4 = self._trial.invitations.values(), self._is_format_4
-        loss = review.loss = estimate_paired_losses(
-            remove_constants(gate, pairs), gate.mean_loss, is_format_4=is_format_4
-        )
-        review.groups = groups.estimate_groups(invitations, self._settings, is_format_4=is_format_4)
-        # Reports beyond the sample count too, since one such loss makes the mean non-finite.
+        # Reports beyond the sample count too, since one non-finite loss makes the mean non-finite.
         reports = [
             groups.get_loss_pair(1.0, item.observation) for item in invitations if item.observation
         ]
-        if not is_format_4 and (loss.has_failures or count_failures(reports) > 0):
+        failure_count, kept = count_failures(reports), remove_constants(gate, pairs)
+        # Losses that fail at random for either model leave a surplus with this deviation.
+        deviation = math.sqrt(2 * gate.failure_share * len(reports))
+        has_failures = not is_format_4 and failure_count > _FAILURE_NORMAL_VALUE * deviation
+        if not (is_format_4 or has_failures):
+            kept = [pair for pair in kept if pair.candidate < MAX_LOSS] or kept
+        loss = review.loss = estimate_paired_losses(kept, gate.mean_loss, is_format_4=is_format_4)
+        review.groups = groups.estimate_groups(invitations, self._settings, is_format_4=is_format_4)
+        if has_failures or loss.has_failures:
             return DecisionReason.WORSE
         if self._trial.is_confirmation:
             return self._judge_confirmation(loss)
