@@ -5,6 +5,7 @@ import pytest
 
 from fedpace.ledger import records
 from fedpace.server.publication.upgrader import build_upgrade_record
+from fedpace.serving import loss_review
 from tests.support.core import MemoryCoordinator
 from tests.support.evaluations import build_evaluation
 from tests.support.operated_fleet import OperatedFleet
@@ -64,6 +65,20 @@ def test_scores_of_another_hook_do_not_become_the_reference():
     change_settings(coordinator, "evaluation.hook=math:fabs")
     change_channels(coordinator, "promote", stage="")
     assert (metadata.inference_version, metadata.inference_scores) == (1, {})
+
+
+def test_losses_keep_a_removed_hooks_scores_at_format_4():
+    """Nodes of release 0.4.0 apply the same records, and must reach the same state."""
+    coordinator = create_fleet(HOOK, format_version=4)
+    metadata = coordinator.state.metadata
+    assert coordinator.apply_record(build_evaluation(metadata, metadata.versions[1]))
+    change_settings(coordinator, "evaluation.hook=")
+    change_channels(coordinator, "promote", stage="")
+    change_settings(coordinator, "rollout.stages=[]", "validation.mode=required")
+    publish_update(coordinator)
+    loss_review._serve_candidate(metadata, metadata.serving.candidate)
+    assert metadata.inference_version == 2
+    assert metadata.inference_scores == {"loss": 1.0, "best_loss": 1.0}
 
 
 def create_cohort_driver(get_rural_loss, get_urban_loss, *assignments):

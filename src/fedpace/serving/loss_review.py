@@ -175,7 +175,9 @@ def _serve_candidate(metadata: Metadata, candidate: Candidate) -> None:
     append_decision(gate, decision)
     gate.trial_count, level.reference = gate.trial_count + 1, min(reference, level.mean)
     gate.baseline = get_baseline(metadata)
-    channels.serve_candidate(metadata, candidate.version, candidate.weights, candidate.scores)
+    # Format 4 can have the scores of a removed hook here, and keeps them.
+    scores = metadata.inference_scores
+    channels.serve_candidate(metadata, candidate.version, candidate.weights, scores)
     gate.served_time_seconds = metadata.time_seconds
 
 
