@@ -201,3 +201,8 @@ def test_numbers_that_a_spreadsheet_has_changed_are_refused(tmp_path, rows, expe
         read_device_labels(path, None, None)
     path.write_text("serial,firmware\n894412345678901000,1\n894412345678901001,1")
     assert len(read_device_labels(path, None, None).changes) == 2
+
+
+def test_apostrophe_is_no_part_of_a_hexadecimal_serial(tmp_path):
+    (path := tmp_path / "devices.csv").write_text("serial\n'00124B01\n'F4CE3602\n\u20190013\n")
+    assert read_device_ids(path) == ["00124B01", "F4CE3602", "0013"]

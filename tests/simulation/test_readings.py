@@ -361,7 +361,7 @@ def format_meter_days(loads: np.ndarray) -> str:
 
 @pytest.mark.parametrize("code", [999, -9999, 999_999, 2**32 - 1])
 @pytest.mark.parametrize(
-    "indexes", [np.s_[0, 1, 5], np.s_[:, 1, 5], np.s_[0, 1:], np.s_[0, 1:, 23]]
+    "indexes", [np.s_[0, 1, 5], np.s_[:, 1, 5], np.s_[0, 1:], np.s_[0, 1:, 23], np.s_[:, 1]]
 )
 def test_error_code_is_refused_or_dropped_with_its_day(
     tmp_path: Path, code: int, indexes: Any

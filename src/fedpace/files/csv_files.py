@@ -19,6 +19,7 @@ _DELIMITERS = ",;\t|"
 _FENCE_PATTERN = re.compile(r"`{3,}\w*")  # Left over from a Markdown code block.
 # A formula that keeps a spreadsheet from reading its text as a number: ="0012" or =T("0012").
 _TEXT_FORMULA_PATTERN = re.compile(r'=(?P<call>T\()?"(?P<text>(?:[^"]|"")*)"(?(call)\))', re.I)
+_MARKED_SERIAL_PATTERN = re.compile(r"['\u2019]((?=[^\W_])(?=\D*\d).*?)['\u2019]?", re.DOTALL)
 
 
 class MissingHeaderError(InputError):
@@ -122,12 +123,13 @@ def _parse_header(index: int, line: str, key_names: Sequence[str]) -> _Header | 
 
 
 def _clean_cell(cell: str) -> str:
-    """Remove what marks a cell as text: a formula around it, or an apostrophe before a digit."""
-    if (cell := cell.strip())[:1] not in ("=", "'"):
+    """Remove what marks a cell as text: a formula around it, or an apostrophe before a serial."""
+    if (cell := cell.strip())[:1] not in ("=", "'", "\u2019"):
         return cell
     if match := _TEXT_FORMULA_PATTERN.fullmatch(cell):
         return match["text"].replace('""', '"').strip()
-    return cell[1:].removesuffix("'") if cell[0] == "'" and cell[1:2].isdigit() else cell
+    match = _MARKED_SERIAL_PATTERN.fullmatch(cell)
+    return match[1] if match else cell
 
 
 def _normalize_columns(cells: Sequence[str]) -> list[str]:
