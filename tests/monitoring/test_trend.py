@@ -386,3 +386,40 @@ def test_model_whose_updates_are_only_noise_is_a_problem():
     assert quality.trend in ("flat", "stalled")
     if not problems:
         raise StallUnreportedError(quality.explanation)
+
+
+def report_rounds(driver, rounds, interval_seconds=5.0):
+    """Each round has every device's loss. Return the problems after the last one."""
+    for losses in rounds:
+        for start in range(0, len(losses), 10):
+            driver.publish_version(
+                losses[start : start + 10],
+                device_ids=[f"meter-{index}" for index in range(start, start + 10)],
+                interval_seconds=10 * interval_seconds / len(losses),
+            )
+    return list(assess_quality(driver.state)[1])
+
+
+@pytest.mark.parametrize(
+    ("before", "after", "expected_codes"),
+    [
+        ([0.1] * 30 + [1] * 120, [0.5] * 30 + [1] * 120, ["training_stalled"]),
+        ([1] * 150, [3] * 30 + [0.5] * 120, ["training_stalled"]),
+        ([1] * 150, [5] * 90 + [1] * 60, ["training_stalled"]),
+        ([0.1] * 60 + [1] * 90, [0.3] * 150, []),
+        ([1] * 150, [2.75] * 150, []),
+        ([1e-6] * 30 + [1] * 120, [1e-4] * 30 + [1] * 120, []),
+    ],
+)
+def test_group_of_any_size_is_a_problem_but_a_uniform_fluctuation_is_not(
+    before, after, expected_codes
+):
+    rounds = [[level * loss for loss in before] for level in [1000, 100, 10, *[1] * 5]]
+    assert report_rounds(TimelineDriver(), [*rounds, *[after] * 3]) == expected_codes
+
+
+def test_lasting_rise_of_a_group_never_becomes_a_daily_cycle():
+    driver = TimelineDriver()
+    assert not report_rounds(driver, [[level] * 100 for level in [4, 2, 1.3, *[1] * 5]], 3600)
+    for _ in range(25):
+        assert report_rounds(driver, [[10] * 20 + [1] * 80] * 3, 3600) == ["training_stalled"]

@@ -11,6 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedpace.ledger.timeline.loss_panel import LOSS_DTYPE, get_rows
+from fedpace.ledger.timeline.outliers import get_lower_median
 from fedpace.ledger.timeline.state import LossPanel, LossSnapshot, LossSum
 from fedpace.ledger.timeline.updates import FORMAT_3_ABSURD_LOSS_RATIO
 
@@ -23,8 +24,18 @@ _MIN_PAIR_COUNT = 8
 _DEFECT_COUNT, _DEFECT_SHARE = 2, 0.01
 _MAJORITY_SHARE = 0.75
 _GROUP_RISE_FACTOR, _GROUP_NORMAL_VALUE = 2.5, 2.0
+_MIN_GROUP_SHARE, _MIN_ADDED_LOSS_SHARE = 0.1, 0.05
+_CERTAIN_GROUP_NORMAL_VALUE, _CERTAIN_GROUP_COUNT_RATIO = 2.5, 8
 _DAY_SECONDS, _SAME_HOUR_SECONDS = 86400.0, 7200.0
 _WINDOW_COUNT, _MAX_WINDOW_RATIO = 8, 16
+
+
+class GroupRise(NamedTuple):
+    """The devices whose loss is several times higher."""
+
+    share: float = 0.0
+    is_distinct: bool = False  # Neither noise nor a rise of the whole fleet explains them.
+    is_certain: bool = False  # That holds even for the best of many comparisons.
 
 
 class LossChange(NamedTuple):
@@ -33,8 +44,7 @@ class LossChange(NamedTuple):
     standard_error: float  # Of their difference.
     sample_count: int
     is_confirmed: bool = False  # Other evidence shows that it is no chance.
-    # The share of the devices whose loss is several times higher, beyond chance and the others.
-    risen_share: float = 0.0
+    group: GroupRise = GroupRise()
 
     @property
     def ratio(self) -> float:
@@ -68,6 +78,7 @@ class LossChanges(NamedTuple):
     others: list[LossChange]  # From further earlier times.
     daily: LossChange | None = None  # From the same hour of the previous day.
     majority: LossChange | None = None  # As `total`, without the devices with the highest losses.
+    last_day: Sequence[LossChange] = ()  # Those of `others` from times after that of `daily`.
     is_served: bool = False  # The losses are those of the served weights.
 
     def describe(self, change: LossChange, verb: str) -> str:
@@ -117,6 +128,7 @@ def compare_panel(panel: LossPanel, pooled: LossChanges | None) -> LossChanges |
         list(changes.values()),
         changes[yesterday] if yesterday and distances[yesterday] <= _SAME_HOUR_SECONDS else None,
         _compare_pairs(first[is_typical], latest[is_typical]),
+        [change for item, change in changes.items() if item.time_seconds > yesterday_seconds],
     )
 
 
@@ -146,22 +158,34 @@ def _compare_pairs(before: _Losses, after: _Losses, *, is_robust: bool = True) -
     pairs = pairs.clip(-limit, limit)
     error = float(np.std(pairs[1] - pairs[0], ddof=1)) / math.sqrt(count)
     before_mean, after_mean = pairs.mean(axis=1).tolist()
-    return LossChange(
-        before_mean, after_mean, error, count, risen_share=_compute_risen_share(*pairs)
-    )
+    return LossChange(before_mean, after_mean, error, count, group=_find_group_rise(*pairs))
 
 
-def _compute_risen_share(before: NDArray[np.float64], after: NDArray[np.float64]) -> float:
+def _find_group_rise(before: NDArray[np.float64], after: NDArray[np.float64]) -> GroupRise:
     """A sign test: noise puts as many ratios far below the median ratio as far above it."""
     if np.count_nonzero(is_positive := (before > 0) & (after > 0)) < _MIN_PAIR_COUNT:
-        return 0.0
-    changes = np.log(after[is_positive] / before[is_positive])
-    median, bound = float(np.median(changes)), math.log(_GROUP_RISE_FACTOR)
-    risen_count = int(np.count_nonzero(changes >= bound))
-    fallen_count = np.count_nonzero(changes <= 2 * median - bound)
-    excess_count = risen_count - int(fallen_count)
-    is_significant = excess_count >= _GROUP_NORMAL_VALUE * math.sqrt(risen_count + fallen_count)
-    return excess_count / len(before) if is_significant else 0.0
+        return GroupRise()
+    changes, bound = np.log(after[is_positive] / before[is_positive]), math.log(_GROUP_RISE_FACTOR)
+    median, is_risen = get_lower_median(changes), changes >= bound
+    share = np.count_nonzero(is_risen) / len(before)
+    # If most devices have risen, those that have not are the exception.
+    distance = bound - median if median < bound else -bound
+    deviations = (changes - median) / distance
+    count, opposite_count = int((deviations >= 1).sum()), int((deviations <= -1).sum())
+    score = (count - opposite_count) / math.sqrt(max(count + opposite_count, 1))
+    if count - opposite_count < _MIN_GROUP_SHARE * len(before) or score < _GROUP_NORMAL_VALUE:
+        return GroupRise(share)
+    added_loss = (after - before)[is_positive][is_risen].sum()
+    # While the mean falls, devices that were fitted first may only be meeting the others.
+    losses = after[is_positive]
+    is_worst = losses[is_risen].mean() >= _GROUP_RISE_FACTOR * get_lower_median(losses[~is_risen])
+    is_certain = (
+        (is_worst or after.mean() >= before.mean())
+        and score >= _CERTAIN_GROUP_NORMAL_VALUE
+        and count >= _CERTAIN_GROUP_COUNT_RATIO * opposite_count
+        and added_loss >= _MIN_ADDED_LOSS_SHARE * np.abs(after).sum()
+    )
+    return GroupRise(share, True, bool(is_certain))
 
 
 def compare_series(

@@ -11,7 +11,7 @@ from typing import NamedTuple
 from fedpace.ledger.state import LedgerState
 from fedpace.ledger.timeline.state import LossSum, Period
 from fedpace.monitoring import gate, history
-from fedpace.monitoring.loss_changes import LossChanges, compare_panel, compare_series
+from fedpace.monitoring.loss_changes import LossChange, LossChanges, compare_panel, compare_series
 from fedpace.monitoring.movement import Movement
 from fedpace.protocol.quality_status import Trend
 from fedpace.serving.state import TrialSummary
@@ -28,7 +28,6 @@ _LEARNED_GAIN, _RECENT_GAIN, _HIDDEN_GAIN = 0.02, 0.01, 0.1
 # Relative rises: the least that is reported, and a problem above the start or any earlier level.
 _REPORTED_RISE, _RISE_ABOVE_START, _LARGE_RISE = 0.15, 0.25, 1.0
 _GATED_RISE = 0.5
-_RISEN_SHARE = 0.1  # Of the devices. A group of this size with far higher losses is a problem.
 _COVERED_SHARE = 0.9
 # Below this share of its first value, the whole fleet's loss fluctuates by less than such a rise.
 _CONVERGED_SHARE, _SEVERE_RISE = 0.05, 4.0
@@ -148,10 +147,15 @@ def _compare_trial_losses(periods: Sequence[Period]) -> LossChanges | None:
 
 def _find_rise(changes: LossChanges, min_rise: float, *, is_gated: bool) -> Progress | None:
     total, recent, daily, majority = changes.total, changes.recent, changes.daily, changes.majority
+    group_rise = _describe_group_rise(changes, [total, recent, *changes.others])
     if daily is not None and not (
         daily.has_risen(_RISE_ABOVE_START) or daily.has_fallen(_RISE_ABOVE_START)
     ):
-        return None  # The loss is that of the same hour yesterday, so this is its daily cycle.
+        # The loss is that of the same hour yesterday. It is a cycle if it was lower in between.
+        is_cycle = not daily.group.is_certain and any(
+            item.has_risen(_RISE_ABOVE_START) or item.group.is_distinct for item in changes.last_day
+        )
+        return None if is_cycle else group_rise
     if rises := [
         item for item in (total, recent, *changes.others) if item.has_risen(_REPORTED_RISE)
     ]:
@@ -166,21 +170,36 @@ def _find_rise(changes: LossChanges, min_rise: float, *, is_gated: bool) -> Prog
             is_large and abs(total.after) > _CONVERGED_SHARE * first_loss
         )
         is_problem |= any(item.has_risen(_SEVERE_RISE) for item in rises)
-        explanation = changes.describe(rise, "rose")
-        if not is_problem and (share := max(item.risen_share for item in rises)) >= _RISEN_SHARE:
-            explanation += f", and is several times higher on {share:.0%} of them"
-            is_problem = True
-        if is_problem or any(item.has_risen(min_rise) for item in rises):
-            return Progress("rising", explanation, "training_stalled" if is_problem else None)
+        if is_problem or (not group_rise and any(item.has_risen(min_rise) for item in rises)):
+            code = "training_stalled" if is_problem else None
+            return Progress("rising", changes.describe(rise, "rose"), code)
     if majority is not None and majority.has_risen(_RISE_ABOVE_START) and total.ratio < 0:
         explanation = (
             f"{changes.describe(total, 'went')}, but without the devices with the highest losses "
             f"it rose from {majority.before:.3g} to {majority.after:.3g}"
         )
         return Progress("unknown", explanation, "majority_regressed")
+    if group_rise:
+        return group_rise
     if recent.ratio >= _LARGE_RISE:
         return Progress("unknown", f"{changes.describe(recent, 'rose')}, but in too few reports")
     return None
+
+
+def _describe_group_rise(changes: LossChanges, candidates: list[LossChange]) -> Progress | None:
+    """Judge only the time since which most devices have risen.
+
+    A snapshot from within a rise of the whole fleet would show those that report later as a group.
+    """
+    change = max(candidates, key=lambda item: item.group.share)
+    group = change.group
+    if not (group.is_certain or (group.is_distinct and change.has_risen(_REPORTED_RISE))):
+        return None
+    explanation = (
+        f"{changes.describe(change, 'rose' if change.ratio > 0 else 'went')}, and is several times "
+        f"higher on {group.share:.0%} of them"
+    )
+    return Progress("rising", explanation, "training_stalled")
 
 
 def _assess_trials(state: LedgerState, trials: Sequence[TrialSummary]) -> Progress | None:

@@ -4,6 +4,8 @@ A mean over whoever reports changes with the reporters. A change of the same dev
 not, however unequal those are.
 """
 
+import math
+
 import numpy as np
 
 from fedpace.ledger.rows import Rows
@@ -25,6 +27,7 @@ LOSS_DTYPE = ROW_DTYPE["loss"]
 MAX_DEVICE_COUNT, MAX_SNAPSHOT_COUNT = 1024, 48
 _LATEST_SNAPSHOT_COUNT = 4  # These are never removed.
 _MAX_AGE_SECONDS = 26 * 3600.0  # It covers the same hour of the previous day.
+_MAX_LOWEST_AGE_SECONDS = 30 * 86400.0
 _MIN_REPORT_COUNT = 8  # Between two snapshots.
 _MAX_LOSS = 1e30
 
@@ -34,7 +37,9 @@ def get_rows(panel: LossPanel) -> Rows:
     return np.frombuffer(panel.rows, ROW_DTYPE)
 
 
-def record_losses(panel: LossPanel, reports: Rows, version: int, time_seconds: float) -> None:
+def record_losses(
+    panel: LossPanel, reports: Rows, version: int, time_seconds: float, format_version: int
+) -> None:
     """`reports` are the applied updates of `version` that have a finite training loss."""
     devices = reports["device_index"].astype(np.int64)
     while devices.max() >= MAX_DEVICE_COUNT * panel.stride:
@@ -56,7 +61,7 @@ def record_losses(panel: LossPanel, reports: Rows, version: int, time_seconds: f
     if panel.report_count >= max(_MIN_REPORT_COUNT, device_count // 2):
         panel.snapshots.append(LossSnapshot(time_seconds, version, rows["loss"].tobytes()))
         panel.report_count = 0
-        _limit_snapshots(panel.snapshots)
+        _limit_snapshots(panel.snapshots, keeps_lowest=format_version >= 5)
 
 
 def _halve_panel(panel: LossPanel) -> None:
@@ -69,11 +74,29 @@ def _halve_panel(panel: LossPanel) -> None:
     ]
 
 
-def _limit_snapshots(snapshots: list[LossSnapshot]) -> None:
-    """Remove the old snapshots, and then the one that leaves the shortest gap."""
-    oldest_seconds = snapshots[-1].time_seconds - _MAX_AGE_SECONDS
+def _limit_snapshots(snapshots: list[LossSnapshot], *, keeps_lowest: bool) -> None:
+    """Remove the old snapshots, and then the one that leaves the shortest gap.
+
+    With `keeps_lowest`, the old one with the lowest losses stays, so that a lasting rise shows.
+    """
+    now_seconds = snapshots[-1].time_seconds
+    oldest_seconds = now_seconds - _MAX_AGE_SECONDS
     while len(snapshots) > _LATEST_SNAPSHOT_COUNT and snapshots[0].time_seconds < oldest_seconds:
-        del snapshots[0]
+        if not keeps_lowest or snapshots[0].time_seconds < now_seconds - _MAX_LOWEST_AGE_SECONDS:
+            del snapshots[0]
+        elif snapshots[1].time_seconds < oldest_seconds:
+            del snapshots[1 if _has_lower_losses(snapshots[0], snapshots[1]) else 0]
+        else:
+            break
     if len(snapshots) > MAX_SNAPSHOT_COUNT:
         times = np.array([item.time_seconds for item in snapshots[: 1 - _LATEST_SNAPSHOT_COUNT]])
         del snapshots[1 + int(np.argmin(times[2:] - times[:-2]))]
+
+
+def _has_lower_losses(earlier: LossSnapshot, later: LossSnapshot) -> bool:
+    """Compare the devices that `earlier` has. One with under half of them pairs too few."""
+    before, after = (np.frombuffer(item.losses, LOSS_DTYPE) for item in (earlier, later))
+    is_known = before != 0
+    if 2 * np.count_nonzero(is_known) <= np.count_nonzero(after):
+        return False
+    return math.fsum(before[is_known].tolist()) < math.fsum(after[: len(before)][is_known].tolist())

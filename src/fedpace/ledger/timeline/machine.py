@@ -93,7 +93,13 @@ def record_panel_losses(metadata: Metadata, timeline: Timeline, rows: Rows) -> N
     is_report &= ~_find_probe_updates(metadata, rows)
     if is_report.any():
         panel = timeline.loss_panel = timeline.loss_panel or LossPanel()
-        record_losses(panel, rows.compress(is_report), metadata.version, metadata.time_seconds)
+        record_losses(
+            panel,
+            rows.compress(is_report),
+            metadata.version,
+            metadata.time_seconds,
+            metadata.format_version,
+        )
 
 
 def record_refusal_reasons(metadata: Metadata, timeline: Timeline, record: RefusalRecord) -> None:
