@@ -41,4 +41,8 @@
 
 **Cost.** An acceptance takes about four minutes longer in a large fleet. Until a region with gaps of two hours has made its second contact, it looks absent, and held the model for half of its first three hours in a synthetic fleet. The ledger gets 9 bytes for each logged check-in.
 
+With the larger trials, the speed-up over tuned FedBuff on four tasks, with one seed, went from 10.00, 4.52, 2.09 and 3.87 to 8.42, 4.95, 1.70 and 3.43.
+
+**An unexplained result.** The second task has local Adam and reports no losses, so its slopes accept every candidate, and the served loss follows the fluctuations of training. With five seeds, its peak over the earlier minimum went from 1.03, 1.08, 1.06, 1.07 and 1.08 to 1.10, 1.13, 1.15, 1.09 and 1.11. With the third seed, it was 1.09 without the wait, 1.17 without the denser check-ins, and unchanged without the check of large slopes. Any change of the probes' times changes the path of training, so the cause was not isolated.
+
 **Test.** `test_unlabelled_region_of_a_tenth_is_not_forgotten`, `test_small_region_is_suspected_until_its_absence_is_certain` and `test_validators_without_a_job_leave_room_in_the_panel`.
