@@ -12,7 +12,7 @@
 
 `aggregation/containment.py` tries, in order: the step without its trial; ever smaller halves; the other updates with the oldest rejected, which shows that those are the cause; and the step without the policy's state. If all fail, the updates stay pending, as for an unreadable payload, and are rejected at `payload_deadline_seconds`. The record shows each choice, so replay repeats only the successful attempt, and still agrees once the defect is fixed. Rejections need format 5.
 
-The first version inferred such a rejection from the record's other fields. A new tester showed that `verify` then failed if the policy had no state, so the record now has a flag. That tester also found that `sys.exit` in a policy, a pace that no record can store, and a repeating `MemoryError` escaped. The first two now fail the policy's step. A lack of memory only shrinks the selection until the deadline, since no update or state is to blame.
+The first version inferred such a rejection from the record's other fields. A new tester showed that `verify` then failed if the policy had no state, so the record now has a flag. That tester also found that `sys.exit` in a policy, a pace that no record can store, and a repeating `MemoryError` escaped. The first two now fail the policy's step, as do `CancelledError` and `KeyboardInterrupt`, which another tester raised. `verify` takes the last for Ctrl-C. A lack of memory only shrinks the selection until the deadline, since no update or state is to blame.
 
 A buffer of n updates can take log2(n) + 4 attempts, which together sum about five times its payloads.
 

@@ -7,6 +7,7 @@ import weakref
 from contextlib import suppress
 from dataclasses import replace
 from types import SimpleNamespace
+from unittest.mock import Mock
 
 import msgspec
 import numpy as np
@@ -196,8 +197,13 @@ def test_lack_of_memory_shrinks_the_step_and_rejects_nothing_before_the_deadline
 
 @pytest.mark.parametrize(
     "change_result",
-    [sys.exit, lambda result: replace(result, pace=Pace(2, 0.0, 1.0, hold_reason=10**30))],
-    ids=["exit", "unstorable_pace"],
+    [
+        sys.exit,
+        Mock(side_effect=asyncio.CancelledError),
+        Mock(side_effect=KeyboardInterrupt),
+        lambda result: replace(result, pace=Pace(2, 0.0, 1.0, hold_reason=10**30)),
+    ],
+    ids=["exit", "cancellation", "interrupt", "unstorable_pace"],
 )
 def test_policy_that_exits_or_returns_an_unstorable_pace_fails_its_step(monkeypatch, change_result):
     coordinator, apply_step = create_coordinator(), MeanPolicy.apply_step

@@ -10,9 +10,11 @@ The publisher, the virtual-clock simulator and replay all make the same calls:
 The first and third raise StepFailedError; `skip_step` then records the rejections.
 """
 
+import asyncio
 from collections.abc import Iterator
 from contextlib import contextmanager
 from dataclasses import dataclass, replace
+from threading import current_thread, main_thread
 
 import numpy as np
 from numpy.typing import NDArray
@@ -441,5 +443,8 @@ def _report_policy_failure() -> Iterator[None]:
             yield
     except MemoryError:
         raise  # Not a property of the updates: another attempt may succeed.
-    except (Exception, SystemExit) as error:
+    except (Exception, SystemExit, KeyboardInterrupt, asyncio.CancelledError) as error:
+        # Ctrl-C reaches only the main thread, in which no node runs a custom policy.
+        if isinstance(error, KeyboardInterrupt) and current_thread() is main_thread():
+            raise
         raise StepFailedError(f"the policy step failed: {error!r}") from error
