@@ -110,3 +110,9 @@ Each file records one design decision: the problem, every option with its number
 - [Worker processes](worker-processes.md)
 - [The workers' CPU time per cycle](worker-cpu.md)
 - [Where a cycle's CPU time goes](cycle-cpu.md)
+- [How a command learns its outcome](command-outcomes.md)
+- [Testing pairs of commands](command-pairs.md)
+- [Containing defects in deterministic code](containing-defects.md)
+- [When only some devices validate](few-validators.md)
+- [The scenario `sites.sequence`](site-sequence.md)
+- [Promises that release 0.4.0 had narrowed](restored-promises.md)

@@ -106,7 +106,7 @@ All four failed on `56c2dfdf`, since a voter that is stopped or paused to make i
 | Scenario | Cause | Change | Rerun |
 |---|---|---|---|
 | `applied_index` | **A defect.** One of two voters had a database on which etcd hangs, and each cold start kept it | It starts empty beside a verified member (`b1ca8144`). The scenario is unchanged, and now has two voters | Passed, 19,162 acknowledged |
-| `full_disk` | Two voters remained, and one had no space. That [stays open](../docs/known-issues.md#availability) | The third lags with blocked etcd ports, which keeps its vote, and is killed afterwards | Passed, 50,594 |
+| `full_disk` | Two voters remained, and one had no space. That [stays open](../README.md#known-issues) | The third lags with blocked etcd ports, which keeps its vote, and is killed afterwards | Passed, 50,594 |
 | `catch_up` | The leader was one of two voters. The harness's exception left it stopped, so the export failed too | The same block replaces the long pause or partition | Passed, 50,535 |
 | `damaged_snapshot` | The removed member rejoined empty, without a snapshot | The same, and then the pause | **Failed** once, then passed, 27,489 |
 
