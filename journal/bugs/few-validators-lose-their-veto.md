@@ -10,6 +10,8 @@
 | One of two validators reported NaN for both models, which hid the other's harm | Half of the reports counted as a majority | Such a report never counts, and exactly half is no majority |
 | In a fleet of 4,400, the first validator decided alone | The panel's sample lacked all three | A trial allows for validators outside the panel |
 | Validators that were all in the canary channel were forgotten | They cannot be asked, and that counted as silence | A confirmation's silence does not count during a release |
+| After those fixes, one validator overruled two slower ones that had refused, and nine overruled a tenth (a second tester) | A confirmation ended after an idle hour, or at 90% | It asks all online validators, and after a refusal needs all of their reports |
+| After those fixes, a validator with a tiny loss hid the other's harm (the same tester) | The ordinary loss was the absurd half | A half that shows harm is kept |
 | A confirmation that was open when thresholds were configured skipped them | The change of mode kept the trial | It cancels the trial |
 
 **Cost.** While a known validator is offline, or the fleet has over 4,096 devices and too few validators for a full sample, a confirmation waits for four times `report_timeout_seconds`, an hour by default.

@@ -12,6 +12,12 @@ Probes had the same mistake: each arm dropped its huge and missing losses. If on
 
 **Regression.** Another tester (a model) showed that a fifth of the devices with the constants 9.0 and 0.1 then excused 150 small regressions, 30% in all. A repeated gain is now discarded once a trial has accepted it (`test_constant_false_gain_of_a_fifth_serves_no_growing_regression`).
 
+**Still open,** from a third tester (a model), with expected failures and no attempt yet:
+
+- A node refuses an upload whose loss is NaN, so that probe only counts as lost (`test_candidate_whose_probes_are_refused_on_a_quarter_of_the_fleet_is_withheld`).
+- Devices that never report a loss disable the probes' rule (`test_devices_that_never_report_a_loss_do_not_hide_the_candidates_missing_losses`). A sequential test of the arms' lost and unusable probes would cover both.
+- A constant false gain with noise is not recognized. That needs each device's earlier report.
+
 **Cost.** Firmware that always fails on its second model now holds the served model, and firmware with a constant false gain counts for one acceptance. Valid devices send the same reports until then. If 2% of all losses failed at random, 8 of 28 trials ended without an acceptance, so the surplus must now exceed what the served weights' own failures explain.
 
 **Test.** `test_equal_or_non_finite_harm_to_a_fifth_of_the_fleet_is_withheld` and the following tests in `tests/serving/test_decisions.py`. They replace three cases of `test_a_fifth_of_absurd_validators_changes_no_outcome`, which required the bug.

@@ -169,9 +169,17 @@ def test_equal_reports_count_like_nearly_equal_ones(losses):
     assert first.candidate_loss == pytest.approx(second.candidate_loss)
 
 
-@pytest.mark.parametrize("ratio", [0.99, 1.01])
-def test_constant_false_gain_of_a_fifth_serves_no_growing_regression(ratio):
-    driver = MinorityDriver(lambda: (9.0, 0.1), 5, 1.0)
+_NOISY_CONSTANT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only an exactly repeated gain is recognized"
+)
+
+
+@pytest.mark.parametrize(
+    ("ratio", "noise"), [(0.99, 0), (1.01, 0), pytest.param(1.01, 0.01, marks=_NOISY_CONSTANT)]
+)
+def test_constant_false_gain_of_a_fifth_serves_no_growing_regression(ratio, noise):
+    generator = random.Random(0)
+    driver = MinorityDriver(lambda: (9.0 * generator.gauss(1, noise), 0.1), 5, 1.0)
     start_version = driver.metadata.version
     driver.get_loss = lambda _, version: ratio ** max(version - start_version, 0)
     driver.run_fleet(3 * HOUR, version_seconds=120)

@@ -147,6 +147,23 @@ def test_refusal_outlasts_a_pin_of_the_served_weights():
     assert not fleet.list_evidence("accepted")
 
 
+@pytest.mark.parametrize("has_refused", [True, False])
+@pytest.mark.parametrize("validator_count", [3, 10])
+def test_slow_validator_is_awaited(validator_count, has_refused):
+    fleet = ValidatingFleet(validator_count, 0.999, report_timeout_seconds=5)
+    slow_id = fleet.validator_ids[0]
+    fleet.fixed_losses = {slow_id: (10.0, 30.0)}
+    fleet.train_version()
+    while has_refused and not fleet.list_evidence("worse"):
+        fleet.train_version()
+    fleet.unlogged_ids = [slow_id]  # Its uploads show that it is online.
+    fleet.train_versions(60)
+    assert fleet.state.inference_version == 0
+    fleet.unlogged_ids, fleet.fixed_losses = [], {}
+    fleet.train_versions(30)
+    assert fleet.state.inference_version > 0
+
+
 def test_missed_request_does_not_end_validation():
     fleet = ValidatingFleet(1, 0.98, report_timeout_seconds=20)
     while not fleet.state.inference_version:
@@ -176,7 +193,7 @@ def test_unusable_report_confirms_nothing(validator_count):
     assert fleet.state.gate.has_reports and fleet.state.inference_version == 0
 
 
-@pytest.mark.parametrize("losses", [(math.nan, 1.0), (-1.0, -1.0)])
+@pytest.mark.parametrize("losses", [(math.nan, 1.0), (-1.0, -1.0), (2e-6, 2.01e-6)])
 def test_defect_of_one_of_two_validators_does_not_hide_harm(losses):
     fleet = ValidatingFleet(2, 1.05)
     fleet.fixed_losses = {DEVICE_IDS[0]: losses}

@@ -107,6 +107,34 @@ def test_probe_measures_a_slope_and_leaves_training_unchanged(arm, position):
     np.testing.assert_array_equal(fleet.read_checkpoint().training, probe.inference)
 
 
+@pytest.mark.timeout(60)
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a refused probe only counts as lost")
+def test_candidate_whose_probes_are_refused_on_a_quarter_of_the_fleet_is_withheld():
+    """A node refuses an upload with a non-finite loss, so the ledger has only the job's start."""
+
+    class FailingFleet(ProbedFleet):
+        def prepare_segment(self, uploads):
+            is_trained = bool(self.read_checkpoint().training[0])
+            return super().prepare_segment(uploads[3 * is_trained :])
+
+        def train_version(self):
+            updates = 0.05 * (
+                self._generator.normal(1, 0.05, (DEVICE_COUNT, 4)) - self.read_checkpoint().training
+            )
+            names = [f"meter-{index}" for index in range(DEVICE_COUNT)]
+            for name in names:
+                self.start_job(name)
+            uploads = [
+                (name, self.state.version, item) for name, item in zip(names, updates, strict=True)
+            ]
+            assert self.apply_record(self.prepare_segment(uploads))
+            self.publish_version()
+
+    fleet = FailingFleet()
+    fleet.train_versions(300)
+    assert fleet.state.inference_version == 0
+
+
 def test_only_a_probe_has_the_shortest_deadline():
     fleet = ProbedFleet()
     fleet.train_until_probe(0)

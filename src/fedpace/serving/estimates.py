@@ -385,8 +385,12 @@ def _select_plausible_pairs(
         lambda pair: codes.isdisjoint(pair[1:]) or pair in harmed,
         is_measured,
     ):
-        # One of two devices must not hide the other, so exactly half is no majority.
-        if 2 * len(selected := list(filter(is_plausible, pairs))) >= len(pairs) + is_format_4:
+        selected = list(filter(is_plausible, pairs))
+        # Neither of two devices may hide the other's harm.
+        drops_half = not is_format_4 and all(
+            is_plausible(pair) for pair in pairs if pair.candidate > pair.served
+        )
+        if 2 * len(selected) + drops_half > len(pairs):
             pairs = selected
     return pairs
 

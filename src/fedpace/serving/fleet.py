@@ -39,6 +39,7 @@ class FleetView(NamedTuple):
     long_delay_share: float  # Of the fleet: the devices with that delay, and the unknown ones.
     are_validators_biased: bool = False  # Whether a test has found that they have other data.
     median_gap_seconds: float = 0.0
+    online_validator_count: int = 0  # Without the overdue ones that have never uploaded.
     sampling_ratio: int = 1  # The fleet's devices per device of the panel.
 
 
@@ -92,6 +93,7 @@ def describe_fleet(census: Census, now_seconds: float, max_gap_seconds: float) -
         long_delay_share=(_count_true(delays >= long_delay_seconds) + unknown_count) / device_count,
         are_validators_biased=coverage.is_biased(census, Trait.VALIDATES),
         median_gap_seconds=median_gap_seconds,
+        online_validator_count=panel.count_devices(census, can_validate & is_online),
         sampling_ratio=1 << census.level,
     )
 
