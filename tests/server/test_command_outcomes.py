@@ -228,11 +228,18 @@ async def test_retry_of_a_self_revocation_is_confirmed_and_permits_nothing_else(
         for other in [
             build_revocation(2),
             records.CredentialsRecord(minimum_generations={"administrator:leaver": 1}),
-            msgspec.structs.replace(record, current_key_id=1),
             records.PauseRecord(0, True),
         ]:
             with pytest.raises(RefusedError, match="revoked"):
                 await client.commit_record(other)
+        # The answer depends on no other entry, and nothing is committed.
+        assert await client.commit_record(msgspec.structs.replace(record, current_key_id=1))
+    later_token = connection.issuer.issue_token(Role.ADMINISTRATOR, "leaver", generation=1)
+    async with create_admin_client(connection, token=later_token) as client:
+        assert (await client.get_metadata()).current_key_id == 0
+        await client.commit_record(records.CredentialsRecord(0, 0, {"administrator:leaver": 2}))
+        with pytest.raises(RefusedError, match="revoked"):  # It could read that identifier.
+            await client.commit_record(record)
 
 
 async def test_audit_lists_only_the_first_copy_of_a_repeated_record():

@@ -106,12 +106,12 @@ class Authenticator:
             )
         return subject
 
-    def identify_administrator(self, header: str | None) -> str | None:
-        """Return the subject of an administrator token, even a revoked one. It permits nothing."""
+    def identify_administrator(self, header: str | None) -> Claims | None:
+        """Return the claims of an administrator token, even a revoked one. It permits nothing."""
         with suppress(RefusedError):
             _check_not_basic(header)
-            claims, subject = self._verify_header(header or "")
-            return subject if claims.role is Role.ADMINISTRATOR else None
+            claims, _ = self._verify_header(header or "")
+            return claims if claims.role is Role.ADMINISTRATOR else None
         return None
 
     def _authenticate_header(self, metadata: Revocations, header: str | None) -> tuple[Claims, str]:

@@ -15,14 +15,13 @@ from fedpace.errors import InputError, UnavailableError
 from fedpace.history.reader import capture_history, iterate_record_batches_backward
 from fedpace.ledger import records
 from fedpace.ledger.records import Record, decode_record, decode_value
-from fedpace.ledger.repetitions import is_repetition
 from fedpace.ledger.timeline.state import EventKind
 from fedpace.log.ledger_log import MAX_RECORD_BYTES
 from fedpace.protocol.admin_messages import RollbackRequest
 from fedpace.protocol.labels import parse_selector
 from fedpace.protocol.reasons import RefusedError
 from fedpace.protocol.rollout_status import ChannelRequest
-from fedpace.protocol.tokens import REVOCATION_PREFIX
+from fedpace.protocol.tokens import REVOCATION_PREFIX, format_subject
 from fedpace.server.services import Services
 from fedpace.transport.http.messages import Request
 
@@ -140,16 +139,21 @@ def build_channel_command(actor: str, request: ChannelRequest) -> Command:
 async def is_logged_self_revocation(services: Services, request: Request) -> bool:
     """Return whether a refused request repeats the record that has revoked its token.
 
-    Only its sender knows the revocation's random identifier, so the answer reveals nothing.
+    Only the random identifier of that revocation decides, which no valid request of the token could
+    read. A record is atomic, and comparing its other entries would reveal the ledger's.
     """
-    subject = services.authenticator.identify_administrator(request.headers.get("authorization"))
-    if subject is None:
+    claims = services.authenticator.identify_administrator(request.headers.get("authorization"))
+    if claims is None:
         return False
     try:
         record = await request.read_json(records.CredentialsRecord, MAX_RECORD_BYTES)
     except (InputError, RefusedError):
         return False
-    return is_repetition(services.replica.state, record) and any(
-        key.startswith(REVOCATION_PREFIX) and key.endswith(f":{subject}") and generation > 0
-        for key, generation in record.minimum_generations.items()
-    )
+    suffix = f":{format_subject(claims.role, claims.name)}"
+    keys = [
+        key
+        for key in record.minimum_generations
+        if key.startswith(REVOCATION_PREFIX) and key.endswith(suffix)
+    ]
+    generations = services.replica.state.minimum_generations
+    return len(keys) == 1 and generations.get(keys[0], 0) > claims.generation
