@@ -423,3 +423,29 @@ def test_lasting_rise_of_a_group_never_becomes_a_daily_cycle():
     assert not report_rounds(driver, [[level] * 100 for level in [4, 2, 1.3, *[1] * 5]], 3600)
     for _ in range(25):
         assert report_rounds(driver, [[10] * 20 + [1] * 80] * 3, 3600) == ["training_stalled"]
+
+
+class FalseProblemError(Exception):
+    """Distinguishes the expected failure from a failed assertion in the setup."""
+
+
+@pytest.mark.parametrize(
+    "group_loss",
+    [
+        1,
+        pytest.param(
+            4,
+            marks=pytest.mark.xfail(
+                strict=True, raises=FalseProblemError, reason="the dip is the only old snapshot"
+            ),
+        ),
+    ],
+)
+@pytest.mark.timeout(60)
+def test_return_from_a_brief_fall_is_no_lasting_problem(group_loss):
+    driver, usual = TimelineDriver(), [group_loss] * 10 + [1] * 40
+    rounds = [[level * loss for loss in usual] for level in [8, 4, 2, *[1] * 12]]
+    assert not report_rounds(driver, rounds, 7200)
+    rounds = [*[[0.3 * group_loss] * 10 + [1] * 40] * 2, *[usual] * 24]
+    if codes := report_rounds(driver, rounds, 7200):
+        raise FalseProblemError(codes)

@@ -10,7 +10,8 @@ from typing import NamedTuple
 import numpy as np
 from numpy.typing import NDArray
 
-from fedpace.ledger.timeline.loss_panel import LOSS_DTYPE, get_rows
+from fedpace.ledger.rows import Rows
+from fedpace.ledger.timeline.loss_panel import LOSS_DTYPE, MAX_AGE_SECONDS, get_rows
 from fedpace.ledger.timeline.outliers import get_lower_median
 from fedpace.ledger.timeline.state import LossPanel, LossSnapshot, LossSum
 from fedpace.ledger.timeline.updates import FORMAT_3_ABSURD_LOSS_RATIO
@@ -36,6 +37,7 @@ class GroupRise(NamedTuple):
     share: float = 0.0
     is_distinct: bool = False  # Neither noise nor a rise of the whole fleet explains them.
     is_certain: bool = False  # That holds even for the best of many comparisons.
+    is_worst: bool = False  # Their loss is also several times that of the other devices.
 
 
 class LossChange(NamedTuple):
@@ -79,6 +81,7 @@ class LossChanges(NamedTuple):
     daily: LossChange | None = None  # From the same hour of the previous day.
     majority: LossChange | None = None  # As `total`, without the devices with the highest losses.
     last_day: Sequence[LossChange] = ()  # Those of `others` from times after that of `daily`.
+    lasting: LossChange | None = None  # From the lowest snapshot before the last day.
     is_served: bool = False  # The losses are those of the served weights.
 
     def describe(self, change: LossChange, verb: str) -> str:
@@ -104,10 +107,14 @@ def compare_panel(panel: LossPanel, pooled: LossChanges | None) -> LossChanges |
     first, latest = repeated["first_loss"], repeated["loss"]
     if (total := _compare_confirmed(first, latest, pooled.others[:2] if pooled else [])) is None:
         return None
+    snapshots, lasting = panel.snapshots, None
+    if snapshots[1:] and snapshots[0].time_seconds < snapshots[-1].time_seconds - MAX_AGE_SECONDS:
+        lasting = _compare_lasting_losses(rows, snapshots[0], snapshots[len(snapshots) // 2])
+        snapshots = snapshots[1:]
     # The first and the latest snapshots pair few devices, which need not resemble the others.
     changes = {
         item: change
-        for item in panel.snapshots
+        for item in snapshots
         if (change := _compare_pairs(*pair_snapshot(item)))
         and 2 * change.sample_count >= total.sample_count
     }
@@ -129,7 +136,19 @@ def compare_panel(panel: LossPanel, pooled: LossChanges | None) -> LossChanges |
         changes[yesterday] if yesterday and distances[yesterday] <= _SAME_HOUR_SECONDS else None,
         _compare_pairs(first[is_typical], latest[is_typical]),
         [change for item, change in changes.items() if item.time_seconds > yesterday_seconds],
+        lasting,
     )
+
+
+def _compare_lasting_losses(
+    rows: Rows, lowest: LossSnapshot, recent: LossSnapshot
+) -> LossChange | None:
+    """`lowest` is also the luckiest, so a device counts with the lower of two later losses."""
+    before, between = (np.frombuffer(item.losses, LOSS_DTYPE) for item in (lowest, recent))
+    known = rows[: len(before)]
+    is_paired = (known["first_version"] <= lowest.version) & (known["version"] > lowest.version)
+    after = np.minimum(known["loss"], between[: len(before)])
+    return _compare_pairs(before[is_paired], after[is_paired])
 
 
 def _compare_confirmed(
@@ -185,7 +204,7 @@ def _find_group_rise(before: NDArray[np.float64], after: NDArray[np.float64]) ->
         and count >= _CERTAIN_GROUP_COUNT_RATIO * opposite_count
         and added_loss >= _MIN_ADDED_LOSS_SHARE * np.abs(after).sum()
     )
-    return GroupRise(share, True, bool(is_certain))
+    return GroupRise(share, True, bool(is_certain), bool(is_worst))
 
 
 def compare_series(

@@ -147,7 +147,9 @@ def _compare_trial_losses(periods: Sequence[Period]) -> LossChanges | None:
 
 def _find_rise(changes: LossChanges, min_rise: float, *, is_gated: bool) -> Progress | None:
     total, recent, daily, majority = changes.total, changes.recent, changes.daily, changes.majority
-    group_rise = _describe_group_rise(changes, [total, recent, *changes.others])
+    # A group that is back at the others' level after a brief fall has not risen.
+    lasting = [item for item in [changes.lasting] if item and item.group.is_worst]
+    group_rise = _describe_group_rise(changes, [total, recent, *changes.others, *lasting])
     if daily is not None and not (
         daily.has_risen(_RISE_ABOVE_START) or daily.has_fallen(_RISE_ABOVE_START)
     ):

@@ -26,7 +26,7 @@ LOSS_DTYPE = ROW_DTYPE["loss"]
 # With 48 snapshots, the panel takes at most 220 KB.
 MAX_DEVICE_COUNT, MAX_SNAPSHOT_COUNT = 1024, 48
 _LATEST_SNAPSHOT_COUNT = 4  # These are never removed.
-_MAX_AGE_SECONDS = 26 * 3600.0  # It covers the same hour of the previous day.
+MAX_AGE_SECONDS = 26 * 3600.0  # It covers the same hour of the previous day.
 _MAX_LOWEST_AGE_SECONDS = 30 * 86400.0
 _MIN_REPORT_COUNT = 8  # Between two snapshots.
 _MAX_LOSS = 1e30
@@ -80,7 +80,7 @@ def _limit_snapshots(snapshots: list[LossSnapshot], *, keeps_lowest: bool) -> No
     With `keeps_lowest`, the old one with the lowest losses stays, so that a lasting rise shows.
     """
     now_seconds = snapshots[-1].time_seconds
-    oldest_seconds = now_seconds - _MAX_AGE_SECONDS
+    oldest_seconds = now_seconds - MAX_AGE_SECONDS
     while len(snapshots) > _LATEST_SNAPSHOT_COUNT and snapshots[0].time_seconds < oldest_seconds:
         if not keeps_lowest or snapshots[0].time_seconds < now_seconds - _MAX_LOWEST_AGE_SECONDS:
             del snapshots[0]
