@@ -144,6 +144,18 @@ def test_losses_that_fail_at_random_for_either_model_do_not_hold_gains():
     assert driver.metadata.inference_version > 0
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each trial tests its surplus alone")
+def test_random_failures_do_not_excuse_a_candidate_that_always_fails_on_a_tenth():
+    class FlakyDriver(MinorityDriver):
+        def compute_losses(self, validator, trial):
+            losses = super().compute_losses(validator, trial)
+            return [math.nan if self._generator.random() < 0.02 else item for item in losses]
+
+    for seed in range(5):
+        driver = FlakyDriver(lambda: (1.0, math.nan), 10, 0.7, FLEET[:40], seed=seed)
+        assert driver.served_versions == [0]
+
+
 def test_rare_random_failures_seldom_make_a_gain_count_as_worse():
     class FlakyDriver(GateDriver):
         def compute_losses(self, validator, trial):

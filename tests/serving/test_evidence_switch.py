@@ -112,12 +112,11 @@ def test_few_validators_do_not_serve_what_probes_refuse():
 def test_few_validators_that_leave_hold_gains_only_after_finding_harm(
     ratio, is_served, validator_count
 ):
-    fleet = ValidatingFleet(
-        validator_count, ratio, maximum_interval_seconds=100, validator_timeout_seconds=200
-    )
-    while not fleet.state.gate.has_reports:
+    # A gain must be served long before the default timeout, and harm not even after it.
+    options = {} if is_served else {"validator_timeout_seconds": 200}
+    fleet = ValidatingFleet(validator_count, ratio, maximum_interval_seconds=100, **options)
+    while not fleet.list_evidence("accepted" if is_served else "worse"):
         fleet.train_version()
-    fleet.train_version()
     fleet.validator_ids, version = [], fleet.state.inference_version
     fleet.train_versions(300)
     assert (fleet.state.inference_version > version) == is_served
