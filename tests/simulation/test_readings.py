@@ -381,3 +381,8 @@ def test_switched_and_large_loads_are_no_error_codes(tmp_path: Path) -> None:
     loads[1] *= 5000
     loads[1, 0, 0] = 1
     assert all(len(days) == 72 for days in read_text(tmp_path, format_meter_days(loads)).values())
+
+
+def test_fleet_of_heaters_with_two_standby_values_has_no_error_code(tmp_path: Path) -> None:
+    loads = np.tile([*[3.0] * 8, *[0.01, 0.02] * 8], (3, 3, 1))
+    assert all(len(days) == 72 for days in read_text(tmp_path, format_meter_days(loads)).values())

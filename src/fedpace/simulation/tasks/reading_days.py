@@ -20,7 +20,7 @@ _MIN_INTERVAL_RATIO = 1.4
 # Of one difference of a register, to the sum of all its others.
 _MAX_JUMP_RATIO = 10
 _MIN_OUTLIER_RATIO, _MAX_ERROR_CODE_COUNT = 100, 3
-_PEAK_QUANTILE, _MIN_DISTINCT_COUNT = 0.9, 2
+_PEAK_QUANTILE = 0.9
 
 
 def arrange_days(
@@ -112,7 +112,7 @@ def _remove_outlier_days(
 ) -> dict[str, Float64Array]:
     """A meter's load is divided by its mean, so one error code would flatten all its other days."""
     magnitudes = {meter: np.sort(np.abs(days[days != 0])) for meter, days in meters.items()}
-    peaks = [_compute_usual_peak(item) for item in magnitudes.values() if len(item)]
+    peaks = [_compute_usual_peak(days) for days in meters.values() if days.any()]
     if options.outlier_days == "keep" or not peaks:
         return meters
     kept, fleet_peak = {}, float(np.quantile(peaks, 0.5, method="lower"))
@@ -131,11 +131,13 @@ def _remove_outlier_days(
     return kept
 
 
-def _compute_usual_peak(magnitudes: Float64Array) -> float:
-    """A code counts once, however often it occurs. Just two values are a load that is switched."""
-    distinct = np.unique(magnitudes)
-    values = distinct if len(distinct) > _MIN_DISTINCT_COUNT else magnitudes
-    return float(np.quantile(values, _PEAK_QUANTILE, method="lower"))
+def _compute_usual_peak(days: Float64Array) -> float:
+    """Return the median day's peak, so that a day of nothing but codes does not count."""
+    rows = np.sort(np.abs(days[days.any(axis=1)]), axis=1)
+    # The quantile of each day's non-zero values, which are last.
+    offsets = np.ceil((1 - _PEAK_QUANTILE) * (np.count_nonzero(rows, axis=1) - 1)).astype(np.intp)
+    peaks = rows[np.arange(len(rows)), -1 - offsets]
+    return float(np.quantile(peaks, 0.5, method="lower"))
 
 
 def _find_outlier_bound(magnitudes: Float64Array, fleet_peak: float) -> float:
