@@ -21,6 +21,8 @@ The first fix caused two bugs, which an independent tester (a model) found:
 - It took `Fedpace-Position` and `Fedpace-Highest-Version` as upper bounds on what a device had been offered, and a client's restored `inference_version` as the default. After a crash those are lower bounds, so a release that crashed every canary device was promoted.
 - The default ignored a model that the device had downloaded as a candidate and then installed.
 
+A later tester found that the second fix forgot a member that was removed during the release. A node now counts the failure if any member that it has seen since the release began is gone. It misses only one that joined and left between two of its own check-ins.
+
 What remains: released firmware that has been offered a release but still runs, and fails on, an earlier model counts against the release. Its requests equal those of a device that failed on the release.
 
 ## Cost

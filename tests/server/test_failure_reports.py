@@ -104,7 +104,7 @@ async def test_failure_without_a_version_counts_once_the_release_was_offered(coo
         change_channels(coordinator, "abort")
 
 
-@pytest.mark.parametrize("peer_state", ["idle", "offered", "silent", "restarted"])
+@pytest.mark.parametrize("peer_state", ["idle", "offered", "silent", "restarted", "removed"])
 async def test_failure_is_discarded_only_if_no_peer_can_have_offered_the_release(
     coordinator, peer_state
 ):
@@ -114,6 +114,8 @@ async def test_failure_is_discarded_only_if_no_peer_can_have_offered_the_release
     start_stage(coordinator)
     if peer_state == "offered":
         await second.check_in({})
+    elif peer_state == "removed":
+        del members["second"], nodes["second"]
     elif peer_state == "silent":
         nodes["second"] = None
     elif peer_state == "restarted":

@@ -147,6 +147,7 @@ class CheckInService:
         # Only a record changes the state, so until the next one equal keys give equal replies.
         if state.sequence != self._reply_sequence or len(self._replies) > _MAX_CACHED_REPLY_COUNT:
             self._reply_sequence, self._replies = state.sequence, {}
+            self.failure_reports.observe_members()
         abort_version = None
         if state.metadata.channels.withdrawals and Feature.COMPACT in features:
             installed_version = _parse_version(INSTALLED_VERSION_HEADER, headers)

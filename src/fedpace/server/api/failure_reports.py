@@ -35,6 +35,7 @@ class FailureReports:
         self._query_members: Callable[[_Query], Awaitable[dict[str, list[int] | None]]] | None = (
             None
         )
+        self._member_names = set(self._replica.state.members)  # Any may have offered the release.
         self._unresolved_keys: dict[int, set[int]] = {}  # By the release's version.
         self._query_task: asyncio.Task[None] | None = None
 
@@ -46,6 +47,12 @@ class FailureReports:
             list[int],
             timeout_seconds=_QUERY_TIMEOUT_SECONDS,
         )
+
+    def observe_members(self) -> None:
+        """Call it whenever a check-in finds a new state."""
+        if self._replica.state.metadata.channels.release is None:
+            self._member_names.clear()
+        self._member_names.update(self._replica.state.members)
 
     def record_canary_offer(self, version: int, device_key: int) -> None:
         if version != self._release_version:
@@ -68,7 +75,9 @@ class FailureReports:
         if FailureCode.INFERENCE in codes and (release := find_release(state, key)):
             version = release.offer.version
             is_other_version = failed_version not in (None, version)
-            if failed_version is None and not self._may_have_offered(version, key[0]):
+            # A removed member cannot confirm anything.
+            can_confirm = failed_version is None and self._member_names <= state.members.keys()
+            if can_confirm and not self._may_have_offered(version, key[0]):
                 is_other_version = True  # Unless a peer has offered it.
                 self._ask_peers(version, key[0])
         for code in codes:
