@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import fcntl
 import functools
 import logging
 import logging.handlers
@@ -34,6 +35,7 @@ from fedpace.transport.tls import TlsFiles
 # etcd's suggested maximum. The log is trimmed long before, at a few tens of MB.
 QUOTA_BYTES = 8 << 30
 LOOPBACK = "127.0.0.1"
+_OUTPUT_PIPE_BYTES = 1 << 20  # The most that Linux grants by default.
 
 # The lowest patch number of each supported release. Before 3.5.6, a member that is killed can skip
 # or repeat entries, which renumbers its records. 3.5.1 to 3.5.19 do not persist a learner's
@@ -221,6 +223,10 @@ class EtcdProcess:
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,
         )
+        # etcd blocks once the pipe is full, as while this process is paused. Only Linux has this.
+        with contextlib.suppress(OSError, AttributeError):
+            assert self._process.stdout is not None
+            fcntl.fcntl(self._process.stdout, fcntl.F_SETPIPE_SZ, _OUTPUT_PIPE_BYTES)
         self.pid = self._process.pid
         self._fatal_line = ""
         self._exited = asyncio.Event()
