@@ -116,3 +116,4 @@ Each file records one design decision: the problem, every option with its number
 - [When only some devices validate](few-validators.md)
 - [The scenario `sites.sequence`](site-sequence.md)
 - [Promises that release 0.4.0 had narrowed](restored-promises.md)
+- [What the fixes of release 0.5.0 cost in throughput](cost-of-fixes-0.5.0.md)
