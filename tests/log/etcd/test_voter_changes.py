@@ -171,7 +171,11 @@ async def test_voter_that_was_removed_while_paused_waits_for_an_invitation(clust
 async def test_working_voter_does_not_rejoin_while_it_is_being_removed(cluster):
     changes = cluster.create_changes()
     pair = [cluster.voters[name] for name in ("node1", "node2")]
-    await changes.isolate_pair(await changes.finish_change(), pair)
+
+    async def isolate_pair():
+        return await changes.isolate_pair(await changes.finish_change(), pair)
+
+    await poll_until(isolate_pair)  # A node also repeats it if etcd does not answer.
     await cluster.wait_for_status("node3", lambda status: not status.is_running)
     await asyncio.sleep(2)  # The remaining steps take this long between distant sites.
     await cluster.remove_voter("node3")
