@@ -28,6 +28,7 @@ from fedpace.extents.writer import ExtentWriter
 from fedpace.ledger.records import Extent, Member
 from fedpace.model.encoding import ByteBuffer
 from fedpace.protocol.storage_status import StorageStatus
+from fedpace.transport.background_window import BackgroundWindow
 from fedpace.transport.peers import PeerClient, PeerServer
 
 __all__ = ["DiskFullError", "ExtentStore", "FileKind", "StorageStatus"]
@@ -60,6 +61,7 @@ class ExtentStore:
         self.locations = CopyLocations(
             node_name, Placement(members), disk, RemoteDisks(peer_client)
         )
+        self.background_window = BackgroundWindow()
         self.writer = ExtentWriter(self.locations, config)
         self._reader = ExtentReader(self.locations, self._read_copy)
         self.repair_queue = RepairQueue(disk.confirm_recent_write)

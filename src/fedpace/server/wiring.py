@@ -7,6 +7,7 @@ from functools import partial
 
 from fedpace.extents.store import ExtentStore
 from fedpace.history.seal_reader import SealReader
+from fedpace.ledger.records import Member
 from fedpace.log.etcd.log import EtcdLog
 from fedpace.log.etcd.supervisor import EtcdSupervisor
 from fedpace.log.ledger_log import LedgerLog
@@ -51,6 +52,8 @@ from fedpace.server.services import Services
 from fedpace.server.stale_data.guard import StaleDataGuard
 from fedpace.server.workers.front_end import FrontEnd
 from fedpace.transport.http.server import check_port_is_free
+from fedpace.transport.link_probe import LinkProbe
+from fedpace.transport.link_signal import control_windows
 from fedpace.transport.peer_identity import InstallationIdentity
 from fedpace.transport.peers import PeerClient, PeerServer
 from fedpace.transport.tls import TlsFiles
@@ -101,6 +104,14 @@ async def open_storage(
         await peer_server.start()
         group.create_task(supervisor.run())
     return Storage(log, store, peer_server, peer_client, supervisor)
+
+
+def _list_probed_peers(store: ExtentStore) -> list[Member]:
+    """Return the peers that receive this node's payloads, which leaves out failing ones."""
+    placement, name = store.locations.placement, store.locations.node_name
+    failing_names = store.writer.list_failing_nodes()
+    holders = placement.choose_holders("payload", name, failing_names.__contains__)
+    return [placement.members[holder] for holder in holders if holder != name]
 
 
 def start_services(
@@ -177,6 +188,9 @@ def start_services(
         leadership.slowness, monitor.check_own_disk = slowness.state, slowness.can_write
         broadcast.is_slow = lambda: leadership.slowness.is_slow
         group.create_task(slowness.run())
+        link = front_end.reader.shared.link
+        group.create_task(LinkProbe(link, partial(_list_probed_peers, store)).run())
+        group.create_task(control_windows(link, [store.background_window]))
     group.create_task(backpressure.run(front_end.reader.shared))
     group.create_task(ingest.run())
     group.create_task(spool.delete_unreported_files())

@@ -19,14 +19,16 @@ from fedpace.server.replica.replica import Replica
 from fedpace.transport.calls import Call
 from fedpace.transport.channel import Channel
 from fedpace.transport.http.ticket_keys import TicketKey
+from fedpace.transport.link_probe import LinkState
 
 
 class SharedValues(ctypes.Structure):
-    """Only the ledger process writes them. `Backpressure` describes the last three."""
+    """Workers write only to `link`. `Backpressure` describes the last three."""
 
     _fields_ = (
         ("view_number", ctypes.c_int64),
         ("ticket_key", TicketKey),
+        ("link", LinkState),
         ("is_leader_distant", ctypes.c_bool),  # See `Delegation`.
         ("excess_seconds", ctypes.c_double),
         ("is_limiting_commits", ctypes.c_bool),

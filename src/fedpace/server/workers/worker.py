@@ -41,6 +41,7 @@ from fedpace.server.workers.local_extents import LocalExtents
 from fedpace.transport.channel import SocketChannel
 from fedpace.transport.http.messages import Request, Response
 from fedpace.transport.http.server import serve_http
+from fedpace.transport.link_signal import control_windows
 from fedpace.transport.peer_identity import InstallationIdentity
 from fedpace.transport.peers import PeerClient, PeerServer
 from fedpace.transport.socket_stream import SocketStream
@@ -146,6 +147,8 @@ class _Worker:
             await self._ledger.connect(ledger_socket)
             if self._peer_server is not None:
                 self._peer_server.receive_replica_connections(replica_socket)
+                link = self._reader.shared.link
+                group.create_task(control_windows(link, [self._store.background_window]))
             await self._ledger.closed
             os._exit(0)
 
