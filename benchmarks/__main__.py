@@ -21,12 +21,15 @@ from benchmarks import (
     throughput,
     verification,
 )
+from benchmarks.links import comparison, measurement
 from benchmarks.load.results import CheckFailedError
 from fedpace.errors import FedpaceError
 
 _COMMANDS: dict[str, Callable[..., None]] = {
     "throughput": throughput.measure_throughput,
     "overload": overload.measure_overload,
+    "links": measurement.measure_links,
+    "links-compare": comparison.compare_links,
     "burst": burst.measure_burst,
     "outage": cluster_outage.measure_cluster_outage,
     "restart": restart.measure_restart,

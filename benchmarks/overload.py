@@ -2,6 +2,7 @@
 
 import enum
 import time
+from collections.abc import Iterable
 from itertools import pairwise
 
 from benchmarks import installation, options
@@ -59,10 +60,7 @@ def measure_overload(
         report = summarize_counts(result) | {"peak_memory_mib": round(memory.peak)}
         if kind is OverloadKind.CYCLES:
             report |= _check_versions(cluster, start_time, duration_seconds)
-            # An upload that failed may have been accepted.
-            accepted_count = installation.count_accepted_updates(cluster.connection)
-            if accepted_count < result.counts["acknowledged_count"]:
-                raise CheckFailedError(f"the ledger has only {accepted_count=}")
+            check_accepted_count(cluster, result.counts["acknowledged_count"])
     served_count = result.get_histogram("cycle", 0, duration_seconds).count_samples()
     if kind is not OverloadKind.MINUTE:
         report["cycles_per_second"] = round(served_count / duration_seconds, 1)
@@ -74,14 +72,22 @@ def measure_overload(
     print_report(report)
 
 
+def check_accepted_count(cluster: LocalCluster, acknowledged_count: int) -> None:
+    """The ledger may hold more updates, since an upload that failed may have been accepted."""
+    accepted_count = installation.count_accepted_updates(cluster.connection)
+    if accepted_count < acknowledged_count:
+        raise CheckFailedError(f"{acknowledged_count=}, but the ledger has {accepted_count=}")
+
+
+def compute_longest_interval(times: Iterable[float], start_time: float, stop_time: float) -> float:
+    """Return the longest part of `start_time` to `stop_time` without any of `times`."""
+    bounds = [start_time, *sorted(item for item in times if start_time < item < stop_time)]
+    return round(max(later - earlier for earlier, later in pairwise([*bounds, stop_time])), 2)
+
+
 def _check_versions(cluster: LocalCluster, start_time: float, duration_seconds: int) -> Report:
     versions = installation.fetch_json(cluster.connection, "admin/versions?count=1000")
-    stop_time = start_time + duration_seconds
-    times = [
-        item["time_seconds"] for item in versions if start_time < item["time_seconds"] < stop_time
-    ]
-    intervals = (
-        later - earlier for earlier, later in pairwise([start_time, *sorted(times), stop_time])
-    )
-    report: Report = {"max_version_interval_seconds": round(max(intervals), 2)}
+    times = (item["time_seconds"] for item in versions)
+    seconds = compute_longest_interval(times, start_time, start_time + duration_seconds)
+    report: Report = {"max_version_interval_seconds": seconds}
     return report | installation.verify_last_versions(cluster.directory, 5)

@@ -69,13 +69,13 @@ class LoadSession:
     """The connections and results of one process. Times count from the Unix time `start_time`."""
 
     def __init__(self, directory: Path, start_time: float, seed: int) -> None:
-        self._connection = load_connection(directory)
+        self.connection = load_connection(directory)
         # As firmware should offer. A system's default of P-384 costs seven times as much.
-        self._connection.ssl_context.set_ecdh_curve("prime256v1")
+        self.connection.ssl_context.set_ecdh_curve("prime256v1")
         self._pools = [
-            ConnectionPool(url, self._connection.ssl_context) for url in self._connection.urls
+            ConnectionPool(url, self.connection.ssl_context) for url in self.connection.urls
         ]
-        self._prefix = f"/v1/models/{self._connection.model_name}"
+        self._prefix = f"/v1/models/{self.connection.model_name}"
         self._clock_offset = time.time() - time.monotonic() - start_time
         self._highest_version = 0
         self._checksums: dict[str, int] = {}
@@ -96,8 +96,8 @@ class LoadSession:
 
     def enable_resumption(self, device: Device) -> None:
         """Use TLS 1.2 with session tickets, as the reference firmware does."""
-        self._connection.ssl_context.maximum_version = ssl.TLSVersion.TLSv1_2
-        device.resumption = TlsResumption(self._connection.ssl_context)
+        self.connection.ssl_context.maximum_version = ssl.TLSVersion.TLSv1_2
+        device.resumption = TlsResumption(self.connection.ssl_context)
 
     def create_device(self, index: int) -> Device:
         self.change_identity(device := Device(0, "", "", self.choose_node()), index)
@@ -105,7 +105,7 @@ class LoadSession:
 
     def change_identity(self, device: Device, index: int) -> None:
         device.index, device.device_id = index, f"meter-{index}"
-        token = self._connection.get_device_token(device.device_id)
+        token = self.connection.get_device_token(device.device_id)
         device.headers = f"Authorization: Bearer {token}\r\n"
 
     def balance_device(self, device: Device) -> None:
@@ -174,11 +174,14 @@ class LoadSession:
             self.result.add_count("refused_after_body_count", response.was_body_sent)
             return _REFUSAL_DECODER.decode(response.body)
         receipt = _check_receipt(response, base.version, payload.digest)
+        self.record_acknowledgement(device, base.version, payload.digest)
+        return receipt
+
+    def record_acknowledgement(self, device: Device, base_version: int, digest: str) -> None:
         self.result.add_count("acknowledged_count")
         self._acknowledgements += _ACKNOWLEDGEMENT_FORMAT.pack(
-            device.index, base.version, bytes.fromhex(payload.digest)
+            device.index, base_version, bytes.fromhex(digest)
         )
-        return receipt
 
     async def audit_receipts(self, stride: int = 1) -> None:
         """Fetch the final receipt of every `stride`-th acknowledged update, from a random node."""
