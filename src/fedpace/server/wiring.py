@@ -53,7 +53,7 @@ from fedpace.server.stale_data.guard import StaleDataGuard
 from fedpace.server.workers.front_end import FrontEnd
 from fedpace.transport.http.server import check_port_is_free
 from fedpace.transport.link_probe import LinkProbe
-from fedpace.transport.link_signal import control_windows
+from fedpace.transport.link_signal import LinkSignal
 from fedpace.transport.peer_identity import InstallationIdentity
 from fedpace.transport.peers import PeerClient, PeerServer
 from fedpace.transport.tls import TlsFiles
@@ -190,7 +190,8 @@ def start_services(
         group.create_task(slowness.run())
         link = front_end.reader.shared.link
         group.create_task(LinkProbe(link, partial(_list_probed_peers, store)).run())
-        group.create_task(control_windows(link, [store.background_window]))
+        link_signal = LinkSignal(link, storage.peer_client.send_monitor)
+        group.create_task(link_signal.control_windows([store.background_window]))
     group.create_task(backpressure.run(front_end.reader.shared))
     group.create_task(ingest.run())
     group.create_task(spool.delete_unreported_files())

@@ -1,13 +1,19 @@
 """How congested a node's link is, as one process sees it. See journal/transfer-window.md."""
 
 import asyncio
+import math
 import time
-from collections.abc import Iterable
+from collections.abc import Sequence
 from typing import NoReturn, Protocol
 
 from fedpace.transport.link_probe import MAX_AGE_SECONDS, TARGET_DELAY_SECONDS, LinkState
+from fedpace.transport.send_monitor import SendMonitor
 
 POLL_SECONDS = 0.1
+_TARGET_LATE_SECONDS = 0.2
+# Late copies count only beside a standing queue or heavy loss. A long path with some random loss
+# makes them late too, and fewer devices would not help.
+_SHORT_QUEUE_SECONDS, _HEAVY_LOSS_SHARE = 0.002, 0.04
 
 
 class Window(Protocol):
@@ -17,17 +23,25 @@ class Window(Protocol):
     def needs_signal(self) -> bool: ...
 
 
-def compute_congestion(state: LinkState, now: float) -> float:
-    if now - state.update_time > MAX_AGE_SECONDS:
-        return 0.0
-    return float(state.delay_seconds) / TARGET_DELAY_SECONDS
+class LinkSignal:
+    def __init__(self, state: LinkState, sends: SendMonitor) -> None:
+        self._state, self._sends, self._queue_time = state, sends, -math.inf
 
+    def read_congestion(self, now: float) -> float:
+        if now - self._state.update_time > MAX_AGE_SECONDS:
+            return 0.0
+        delay_seconds, late_seconds = float(self._state.delay_seconds), 0.0
+        if delay_seconds > _SHORT_QUEUE_SECONDS:
+            self._queue_time = now
+        if now - self._queue_time < MAX_AGE_SECONDS or self._sends.lost_share > _HEAVY_LOSS_SHARE:
+            late_seconds = self._sends.read_late_seconds()
+        return max(delay_seconds / TARGET_DELAY_SECONDS, late_seconds / _TARGET_LATE_SECONDS)
 
-async def control_windows(state: LinkState, windows: Iterable[Window]) -> NoReturn:
-    while True:
-        await asyncio.sleep(POLL_SECONDS)
-        congestion = compute_congestion(state, now := time.monotonic())
-        for window in windows:
-            window.update_limit(now, congestion)
-            if window.needs_signal():
-                state.demand_time = now
+    async def control_windows(self, windows: Sequence[Window]) -> NoReturn:
+        while True:
+            await asyncio.sleep(POLL_SECONDS)
+            congestion = self.read_congestion(now := time.monotonic())
+            for window in windows:
+                window.update_limit(now, congestion)
+                if window.needs_signal():
+                    self._state.demand_time = now

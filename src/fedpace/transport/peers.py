@@ -20,6 +20,7 @@ from fedpace.transport.openssl import prefer_aes_128
 from fedpace.transport.peer_connection import MAX_NAME_BYTES, Message, receive_message, send_message
 from fedpace.transport.peer_identity import InstallationIdentity, check_node_name
 from fedpace.transport.retransmission import lower_retransmission_timeout
+from fedpace.transport.send_monitor import SendMonitor
 from fedpace.transport.socket_stream import SocketStream
 from fedpace.transport.stream_server import StreamServer, create_listener, open_tls_stream
 from fedpace.transport.tls import ReloadingContext, TlsFiles
@@ -126,6 +127,7 @@ class PeerClient:
         # Each idle connection and the end of its last call, oldest first.
         self._pools: defaultdict[Member, deque[tuple[SocketStream, float]]] = defaultdict(deque)
         self._spare_tasks: dict[Member, asyncio.Task[None]] = {}
+        self.send_monitor = SendMonitor()
 
     async def call(
         self, member: Member, name: str, body: bytes, *, timeout_seconds: float
@@ -166,9 +168,11 @@ class PeerClient:
         self, member: Member, name: str, parts: Sequence[ByteBuffer]
     ) -> Message:
         connection = await self._take_connection(member)
+        byte_count = sum(map(len, parts))
         try:
-            await send_message(connection, name, parts)
-            reply = await receive_message(connection)
+            with self.send_monitor.measure_send(member.name, byte_count, connection.read_tcp_info):
+                await send_message(connection, name, parts)
+                reply = await receive_message(connection)
         except BaseException:
             connection.close()  # Its next message would be this call's late reply.
             raise

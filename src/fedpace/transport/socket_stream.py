@@ -18,6 +18,7 @@ from contextlib import suppress
 from typing import Any, TypeVar, cast
 
 from fedpace.model.encoding import ByteBuffer
+from fedpace.transport.tcp_info import TcpInfo, read_tcp_info
 
 _Result = TypeVar("_Result")
 
@@ -111,6 +112,9 @@ class SocketStream:
         if not message[1]:
             raise ConnectionResetError("no descriptor was received")
         return socket.socket(fileno=message[1][0])
+
+    def read_tcp_info(self) -> TcpInfo:
+        return read_tcp_info(self._socket)
 
     def get_descriptor(self) -> int:
         return self._descriptor

@@ -41,7 +41,7 @@ from fedpace.server.workers.local_extents import LocalExtents
 from fedpace.transport.channel import SocketChannel
 from fedpace.transport.http.messages import Request, Response
 from fedpace.transport.http.server import serve_http
-from fedpace.transport.link_signal import control_windows
+from fedpace.transport.link_signal import LinkSignal
 from fedpace.transport.peer_identity import InstallationIdentity
 from fedpace.transport.peers import PeerClient, PeerServer
 from fedpace.transport.socket_stream import SocketStream
@@ -95,11 +95,12 @@ class _Worker:
         )
         self._reader = ViewReader(ledger, shared, self._apply_view)
         self._backpressure = WorkerBackpressure(shared)
-        self._peer_server = peer_client = None
+        self._peer_server = peer_client = self._link_signal = None
         self._identity = InstallationIdentity(node.members)
         if node.get_voters():
             self._peer_server = PeerServer("", 0, self._tls, self._identity)
             peer_client = PeerClient(self._tls, self._identity, writes_replicas=True)
+            self._link_signal = LinkSignal(shared.link, peer_client.send_monitor)
         self._store = ExtentStore(
             directory.files_directory,
             node_name=node.name,
@@ -147,8 +148,10 @@ class _Worker:
             await self._ledger.connect(ledger_socket)
             if self._peer_server is not None:
                 self._peer_server.receive_replica_connections(replica_socket)
-                link = self._reader.shared.link
-                group.create_task(control_windows(link, [self._store.background_window]))
+            if self._link_signal is not None:
+                group.create_task(
+                    self._link_signal.control_windows([self._store.background_window])
+                )
             await self._ledger.closed
             os._exit(0)
 
