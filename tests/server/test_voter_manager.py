@@ -91,7 +91,6 @@ async def test_first_voter_that_does_not_serve_blocks_no_change():
     assert [call[0] for call in supervisor.changes.method_calls] == ["remove_voter"]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a join's progress is not observed")
 async def test_join_that_a_slow_link_prolongs_is_not_restarted():
     """c enters the roster before it copies etcd's database, and is still joining after 60 s."""
     manager, supervisor = create_manager("abc", {"a": "bc", "b": "ac"})
@@ -102,3 +101,13 @@ async def test_join_that_a_slow_link_prolongs_is_not_restarted():
         manager._observations["c"] = manager._observe_node("c", True, 1.0)
     await manager._make_next_change()
     supervisor.changes.remove_voter.assert_not_called()
+
+
+@pytest.mark.parametrize(("phase", "stalled_seconds"), [("joining", 45.0), ("waiting", 0.0)])
+async def test_voter_whose_join_has_stalled_or_failed_is_replaced(phase, stalled_seconds):
+    manager, supervisor = create_manager("abc", {"a": "bc", "b": "ac"})
+    manager._observations["c"] = Observation(answering_seconds=100, not_voting_seconds=60)
+    status = SupervisorStatus(phase, "", "nonce", stalled_seconds=stalled_seconds)
+    supervisor.client.read_status.return_value = status
+    await manager._make_next_change()
+    assert supervisor.changes.remove_voter.call_args.args[0] == "c"

@@ -1,6 +1,8 @@
 """Brings this node's member up to date from a running cluster, before it serves clients."""
 
 import asyncio
+import math
+import time
 from collections.abc import Callable
 from functools import partial
 
@@ -17,11 +19,14 @@ from fedpace.log.etcd.threads import run_to_completion
 from fedpace.log.etcd.verification import verify_records
 from fedpace.log.etcd.voter_changes import Membership, VoterChanges
 from fedpace.runtime.failpoints import reach_failpoint
+from fedpace.runtime.retries import retry_until_available
 
 _logger = structlog.get_logger()
 
 # How long a learner that has caught up may take to serve clients before it is restarted.
 _ANNOUNCEMENT_SECONDS = 0.5
+# After a longer transfer, the entries that were committed meanwhile are a transfer of their own.
+_MAX_FINAL_ROUND_SECONDS = 5.0
 
 
 class CatchUp:
@@ -31,10 +36,10 @@ class CatchUp:
         gateway: Gateway,
         client: GateClient,
         changes: VoterChanges,
-        restart_timeout: Callable[[], None],
+        record_progress: Callable[[], None],
     ) -> None:
-        """`restart_timeout` is called after each stage of a rejoin."""
-        self._restart_timeout = restart_timeout
+        """`record_progress` is called after each stage of a rejoin."""
+        self._record_progress = record_progress
         self._member = member
         self._gateway = gateway
         self._client = client
@@ -83,6 +88,22 @@ class CatchUp:
         await member.defragment_after_catching_up()
         await self._open_client_port(others)
 
+    async def _receive_entries(self, source: Member, raft_index: int) -> None:
+        """Wait for `raft_index`, and then for newer entries while each round is shorter."""
+        previous_seconds = math.inf
+        while True:
+            start_time = time.monotonic()
+            await self._member.wait_for_index(raft_index)
+            seconds = time.monotonic() - start_time
+            if not _MAX_FINAL_ROUND_SECONDS < seconds < previous_seconds:
+                return
+            previous_seconds, raft_index = seconds, await self._read_raft_index(source)
+
+    async def _read_raft_index(self, source: Member) -> int:
+        """On a full link a single request may time out, which must not discard the transfer."""
+        read_status = partial(membership.read_member_status, self._gateway, source)
+        return (await retry_until_available(read_status)).raft_index
+
     async def _open_client_port(self, others: list[Member]) -> None:
         try:
             await self._member.verify_received_data(others)
@@ -97,22 +118,23 @@ class CatchUp:
     async def _rejoin_as_learner(self, current: Membership, others: list[Member]) -> None:
         member = self._member
         member_id, initial_cluster = await self._replace_membership(current, others)
-        self._restart_timeout()
+        self._record_progress()
         status = await membership.read_member_status(self._gateway, others[0])
         member.make_private()
         await member.start_empty(initial_cluster)
         member.is_unchecked_learner = True
         reach_failpoint("gate.after_learner_start")
-        await member.wait_for_index(status.raft_index)
+        await self._receive_entries(others[0], status.raft_index)
         await self._wait_until_serving()
-        self._restart_timeout()
+        self._record_progress()
         await member.verify_received_data(others)
         member.is_unchecked_learner = False
+        self._record_progress()
         await run_to_completion(member.directory.synchronize_entries)
         reach_failpoint("gate.before_promote")
         await member.retry_until_exit(partial(self._changes.promote_learner, member_id, others))
         _logger.info("etcd was promoted")
-        self._restart_timeout()
+        self._record_progress()
         reach_failpoint("gate.after_promote")
         # Only a voter can defragment, and it must do so without the guard.
         directory = member.directory
@@ -140,9 +162,10 @@ class CatchUp:
             await self._client.verify_records(leader.name)
         except UnavailableError:  # From here it takes a round trip for every 127 records.
             await verify_records(gateway, leader)
+        self._record_progress()
         settled = await self._changes.isolate_pair(current, others)
         reach_failpoint("gate.after_remove")
-        self._restart_timeout()
+        self._record_progress()
         member_id = await self._changes.add_learner(settled, voter, others)
         reach_failpoint("gate.after_add")
         # etcd compares its `--initial-cluster` with the list of either peer.

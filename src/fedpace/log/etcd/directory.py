@@ -61,6 +61,12 @@ class MemberDirectory:
         self.unchecked_path.unlink(missing_ok=True)
         self.synchronize_entries()
 
+    def read_received_bytes(self) -> int:
+        """Return the size of the databases that etcd has received only in part."""
+        with contextlib.suppress(OSError):  # etcd renames the file at the end.
+            return sum(path.stat().st_size for path in self.snapshot_directory.glob("tmp*"))
+        return 0
+
     def synchronize_entries(self) -> None:
         """Make the path to the data and a renamed database durable, which etcd does not."""
         for directory in (

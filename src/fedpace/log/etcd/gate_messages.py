@@ -64,6 +64,8 @@ class SupervisorStatus(msgspec.Struct):
     lost_names: list[str] = []
     # The voter that this node is removing. A rejoin at the same time would fail, and start over.
     removed_name: str = ""
+    # While joining: since the last progress. Release 0.4.0 sends none, and has only its timeout.
+    stalled_seconds: float = 0.0
 
     @property
     def is_running(self) -> bool:

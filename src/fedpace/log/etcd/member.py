@@ -55,6 +55,9 @@ class LocalMember:
         self._tls = tls
         self._gateway = gateway
         self._crash_count = 0
+        # Called when the process has applied more entries, or received more of a database.
+        self.record_progress: Callable[[], None] = lambda: None
+        self._highest_position = (0, 0)
 
     @property
     def is_corrupt(self) -> bool:
@@ -83,6 +86,7 @@ class LocalMember:
 
     def start_process(self, initial_cluster: InitialCluster | None = None) -> None:
         self.is_verified = self._verified_inode = self._earlier_snapshot_count = None
+        self._highest_position = (0, 0)
         flags: dict[str, object] = {}
         if self.is_private:
             flags["listen-client-urls"] = get_client_url(self.client_voter)
@@ -129,10 +133,19 @@ class LocalMember:
         """Repeat `operation` until it raises no UnavailableError. Raise if etcd exits first."""
         await self.run_until_exit(retry_until_available(operation))
 
+    async def _observe_progress(self, applied_index: int = 0) -> None:
+        """A transfer that starts over makes no progress until it has passed the earlier ones."""
+        position = applied_index, await asyncio.to_thread(self.directory.read_received_bytes)
+        if position > self._highest_position:
+            self._highest_position = position
+            self.record_progress()
+
     async def wait_for_index(self, raft_index: int) -> None:
         async def check_index() -> None:
             url = await self._find_metrics_url()
-            if await membership.read_applied_index(self._gateway, url) < raft_index:
+            applied_index = await membership.read_applied_index(self._gateway, url)
+            await self._observe_progress(applied_index)
+            if applied_index < raft_index:
                 raise UnavailableError(f"etcd has not applied raft_index={raft_index}")
 
         await self.retry_until_exit(check_index)
@@ -208,9 +221,12 @@ class LocalMember:
 
     async def defragment_after_catching_up(self) -> None:
         """Even a member that got no snapshot now may hold one from an interrupted start."""
-        await self.retry_until_exit(
-            lambda: keyspace.commit_barrier(self._gateway, self.client_voter)
-        )
+
+        async def commit_barrier() -> None:
+            await self._observe_progress()
+            await keyspace.commit_barrier(self._gateway, self.client_voter)
+
+        await self.retry_until_exit(commit_barrier)
         if await run_to_completion(self.directory.can_rewrite_database):
             await self.retry_until_exit(self.defragment_database)
 

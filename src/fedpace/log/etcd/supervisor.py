@@ -14,6 +14,7 @@ At most one activity owns the member at a time. It ends with etcd stopped and th
 import asyncio
 import contextlib
 import secrets
+import time
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Sequence
 from functools import partial
 from pathlib import Path
@@ -77,7 +78,7 @@ __all__ = ["EtcdSupervisor", "SupervisorStatus", "find_etcd", "prepare_bootstrap
 _logger = structlog.get_logger()
 
 # The limit for passing the gate doubles after each timeout, so that any database size passes.
-# In a rejoin it applies to each stage, since all of them together take about 100 round trips.
+# In a rejoin it counts from the last progress, which a slow link only makes slower.
 _START_TIMEOUT_SECONDS = 30.0
 _MAX_RETRY_SECONDS = 5.0
 _TRANSFER_TIMEOUT_SECONDS = 0.5
@@ -148,9 +149,10 @@ class EtcdSupervisor:
         self._gateway = Gateway(tls)
         self.client = GateClient(self._node_name, [], peer_client, self._handlers)
         self._member = LocalMember(member_directory, own_member, tls, self._gateway)
+        self._member.record_progress = self._record_progress
         self.changes = VoterChanges(self._gateway, self.client, self.rosters, announce_roster)
         self._catch_up = CatchUp(
-            self._member, self._gateway, self.client, self.changes, self._restart_timeout
+            self._member, self._gateway, self.client, self.changes, self._record_progress
         )
         self._cold_member = ColdMember(self._member, self._gateway, self.client)
         self._health = HealthMonitor(self._member, self._gateway, self.client)
@@ -167,6 +169,7 @@ class EtcdSupervisor:
         self._failure_count = 0
         self._start_timeout_seconds = _START_TIMEOUT_SECONDS
         self._timeout: asyncio.Timeout | None = None  # Of the activity's current step.
+        self._progress_time = time.monotonic()
         self._activity: asyncio.Task[None] | None = None
         self._lock = asyncio.Lock()
         # Set while `run` is active and no earlier etcd process is left.
@@ -213,6 +216,7 @@ class EtcdSupervisor:
             roster_epoch=self.rosters.stored_epoch,
             lost_names=[] if process else self._member.directory.read_lost_names(),
             removed_name=self.changes.removed_name,
+            stalled_seconds=(self._phase == "joining") * (time.monotonic() - self._progress_time),
         )
 
     def is_vote_in_transfer(self) -> bool:
@@ -428,7 +432,8 @@ class EtcdSupervisor:
             self._start_timeout_seconds *= 2
             raise UnavailableError(message) from None
 
-    def _restart_timeout(self) -> None:
+    def _record_progress(self) -> None:
+        self._progress_time = time.monotonic()
         if self._timeout is not None and not self._timeout.expired():
             now = asyncio.get_running_loop().time()
             self._timeout.reschedule(now + self._start_timeout_seconds)
@@ -443,6 +448,7 @@ class EtcdSupervisor:
 
     def _set_phase(self, phase: Phase, reason: str) -> None:
         self._phase, self._candidacy.reason, self._nonce = phase, reason, secrets.token_hex(16)
+        self._progress_time = time.monotonic()
 
     def _get_task_group(self) -> asyncio.TaskGroup:
         if self._task_group is None:

@@ -18,7 +18,12 @@ from fedpace.ledger.voters import can_change_voters
 from fedpace.log.etcd.failover import start_task
 from fedpace.log.etcd.roster import Roster, VoterState
 from fedpace.log.etcd.supervisor import EtcdSupervisor
-from fedpace.server.redundancy.voter_planner import Observation, Removal, VoterPlanner
+from fedpace.server.redundancy.voter_planner import (
+    NOT_VOTING_TIMEOUT_SECONDS,
+    Observation,
+    Removal,
+    VoterPlanner,
+)
 from fedpace.server.replica.heartbeats import HeartbeatMonitor
 from fedpace.server.replica.replica import Replica
 
@@ -28,6 +33,7 @@ _MAX_INTERVAL_SECONDS = 2.0
 # An invited node has this long to begin its join before another one is invited.
 _INVITATION_SECONDS = 5.0
 _ROSTER_SEND_INTERVAL_SECONDS = 5.0
+_JOIN_STATUS_TIMEOUT_SECONDS = 5.0  # The joining node's link may be full.
 
 _logger = structlog.get_logger()
 
@@ -127,6 +133,8 @@ class VoterManager:
         if removal is not None and removal.successors is None:
             return await self._remove_voter_without_stall(planner, removal)
         await self._reconcile_with_ledger(state)
+        if removal is not None and removal.spares_join and await self._is_progressing(removal.name):
+            return
         if len(self._working_names) == VOTER_COUNT and removal is None:
             self._invitation_counts.clear()
         elif time.monotonic() >= self._next_invitation_time:
@@ -137,6 +145,11 @@ class VoterManager:
                     await self._invite_first_usable(names, is_dry_run=False)
             elif await self._invite_first_usable(removal.successors or [], is_dry_run=True):
                 await self._remove_voter_without_stall(planner, removal)
+
+    async def _is_progressing(self, name: str) -> bool:
+        """Return whether the voter is joining, and has made progress within the timeout."""
+        status = await self._client.read_status(name, _JOIN_STATUS_TIMEOUT_SECONDS)
+        return status.phase == "joining" and status.stalled_seconds < NOT_VOTING_TIMEOUT_SECONDS
 
     def _create_planner(self, state: VoterState) -> VoterPlanner:
         metadata = self._replica.state.metadata

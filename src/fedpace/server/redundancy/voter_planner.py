@@ -24,8 +24,8 @@ _NO_SUCCESSOR_TIMEOUT_SECONDS = 300.0
 _AWAITED_STOPPED_TIMEOUT_SECONDS, _AWAITED_UNREACHABLE_TIMEOUT_SECONDS = 0.4, 2.0
 # A voter that shuts down removes an absent one first, or it could not restart without that one.
 _SHUTDOWN_TIMEOUT_SECONDS = 2.0
-# For a node that answers, but whose member does not vote. It is longer than a rejoin.
-_NOT_VOTING_TIMEOUT_SECONDS = 45.0
+# For a node that answers, but whose member does not vote. A join that progresses may take longer.
+NOT_VOTING_TIMEOUT_SECONDS = 45.0
 # An absent node's vote is kept for it during `rebuild_after_seconds`, as its copies are, at most:
 _MAX_RESERVATION_SECONDS = 60.0
 # Each removal of the last day multiplies the time for which a node must answer without a gap.
@@ -58,6 +58,7 @@ class Removal(NamedTuple):
     successors: list[str] | None = None
     delays_return: bool = True
     target_domain: str = ""  # The failure domain without a voter that is to get this vote.
+    spares_join: bool = False  # It does not apply to a node whose join is progressing.
 
 
 def _build_move_key(domain: str) -> str:
@@ -144,10 +145,9 @@ class VoterPlanner:
         if name in self.leaving_names or name not in self.members:
             return Removal(name, "it is leaving", self._rank_candidates(pair), delays_return=False)
         if seconds := self._get_observation(name).not_voting_seconds:
-            is_due = seconds >= _NOT_VOTING_TIMEOUT_SECONDS
-            return (
-                Removal(name, "it does not vote", self._rank_candidates(pair)) if is_due else None
-            )
+            if seconds < NOT_VOTING_TIMEOUT_SECONDS:
+                return None
+            return Removal(name, "it does not vote", self._rank_candidates(pair), spares_join=True)
         # A working voter is replaced only to reach one more domain, or to leave a full disk.
         domains = FailureDomains(self.members)
         domain_gains = {

@@ -1,0 +1,38 @@
+"""A join's timeout counts only the time without progress."""
+
+from unittest.mock import AsyncMock, Mock
+
+from fedpace.log.etcd import catch_up, membership
+from fedpace.log.etcd.directory import MemberDirectory
+from fedpace.log.etcd.member import LocalMember
+
+
+async def test_only_new_bytes_and_new_entries_are_progress(tmp_path, monkeypatch):
+    directory = MemberDirectory(tmp_path)
+    directory.snapshot_directory.mkdir(parents=True)
+    member = LocalMember(directory, Mock(), Mock(), Mock())
+    member.process = Mock(run_until_exit=lambda step: step)
+    # The applied index and the received bytes. The transfer stalls, and then starts over.
+    positions = iter([(0, 10), (0, 20), (0, 20), (0, 5), (0, 20), (0, 30), (7, 0), (7, 0), (9, 0)])
+    history = []
+
+    async def read_applied_index(*_):
+        history.append(next(positions))
+        (directory.snapshot_directory / "tmp123").write_bytes(bytes(history[-1][1]))
+        return history[-1][0]
+
+    monkeypatch.setattr(membership, "read_applied_index", read_applied_index)
+    progress = []
+    member.record_progress = lambda: progress.append(history[-1])
+    await member.wait_for_index(9)
+    assert progress == [(0, 10), (0, 20), (0, 30), (7, 0), (9, 0)]
+
+
+async def test_learner_follows_newer_entries_only_while_it_gains(monkeypatch):
+    times = iter([0, 60, 60, 80, 80, 100])
+    monkeypatch.setattr(catch_up, "time", Mock(monotonic=lambda: next(times)))
+    statuses = [Mock(raft_index=index) for index in (200, 300)]
+    monkeypatch.setattr(membership, "read_member_status", AsyncMock(side_effect=statuses))
+    member = AsyncMock()
+    await catch_up.CatchUp(member, Mock(), Mock(), Mock(), Mock())._receive_entries(Mock(), 100)
+    assert [call.args[0] for call in member.wait_for_index.call_args_list] == [100, 200, 300]
