@@ -3,6 +3,9 @@
 The next source starts when one fails, or when none has made progress for HEDGE_SECONDS. A source
 serves a few reads at a time. A read that waits its turn at a working source is not hedged, or a
 bulk reader such as an export would multiply its own load.
+
+A *lookup* is a small read of a ledger file, such as a bucket of receipts. Its time is mostly the
+round trip, so a peer serves many at a time, apart from the bulk reads.
 """
 
 import asyncio
@@ -17,7 +20,9 @@ from fedpace.errors import CorruptionError, FedpaceError, UnavailableError
 from fedpace.extents.archive import MissingArchiveError
 from fedpace.extents.checksum import create_hasher
 from fedpace.extents.copy_locations import CopyLocations
+from fedpace.extents.holder_latencies import HolderLatencies
 from fedpace.extents.local import describe_extent
+from fedpace.extents.names import has_kind
 from fedpace.extents.runs import (
     MAX_READ_BYTES,
     ByteRange,
@@ -33,6 +38,12 @@ HEDGE_SECONDS = 0.25
 # hedge would transfer it twice and close the slower connection; see journal/bugs/slow-restore.md.
 _REPAIR_HEDGE_SECONDS = 3.0
 _MAX_READS_PER_SOURCE = 8
+# That allows 800 per second from a site 80 ms away.
+MAX_LOOKUPS_PER_PEER = 64
+# On a slow link they queue in the network, so they get this long while the peer answers others.
+_MAX_LOOKUP_HEDGE_SECONDS = 1.5
+# A longer read measures the bandwidth rather than the latency.
+_MAX_SMALL_READ_BYTES = 256 << 10
 # A local read is one call, which is given this long before it counts as stalled.
 _LOCAL_BYTES_PER_SECOND = 100 << 20
 # A source that failed or stalled is asked after the others for this long.
@@ -51,6 +62,9 @@ class _Source:
     semaphore: asyncio.Semaphore = field(default_factory=_create_semaphore)
     # A rebuild queues thousands of reads, which a device's download must not wait behind.
     repair_semaphore: asyncio.Semaphore = field(default_factory=_create_semaphore)
+    lookup_semaphore: asyncio.Semaphore = field(
+        default_factory=lambda: asyncio.Semaphore(MAX_LOOKUPS_PER_PEER)
+    )
     answer_time: float = 0.0
     demotion_end_time: float = 0.0
 
@@ -63,10 +77,20 @@ class _Attempt:
     name: str
     source: _Source
     is_repair: bool = False
+    measures_latency: bool = False
+    is_lookup: bool = False
     progress_time: float = field(default_factory=time.monotonic)
     is_queued: bool = True
 
+    def get_semaphore(self) -> asyncio.Semaphore:
+        if self.is_repair:
+            return self.source.repair_semaphore
+        return self.source.lookup_semaphore if self.is_lookup else self.source.semaphore
+
     def get_hedge_time(self) -> float:
+        if self.is_lookup and not self.is_queued:
+            hedge_time = max(self.progress_time, self.source.answer_time) + HEDGE_SECONDS
+            return min(hedge_time, self.progress_time + _MAX_LOOKUP_HEDGE_SECONDS)
         answer_time = self.source.answer_time if self.is_queued else 0.0
         hedge_seconds = _REPAIR_HEDGE_SECONDS if self.is_repair else HEDGE_SECONDS
         return max(self.progress_time, answer_time) + hedge_seconds
@@ -82,6 +106,7 @@ class ExtentReader:
     ) -> None:
         self._locations, self._read_local = locations, read_local
         self._sources: defaultdict[str, _Source] = defaultdict(_Source)  # By node name or URL.
+        self._latencies = HolderLatencies()
 
     async def read(self, extent: Extent, *, includes_local: bool = True) -> memoryview:
         if extent.length == 0:
@@ -116,7 +141,7 @@ class ExtentReader:
     async def _read_hedged(
         self, extent: ByteRange, read_copy: _ReadFunction, includes_local: bool
     ) -> memoryview:
-        names, errors = self._list_sources(extent), dict[str, str]()
+        names, errors = self._list_sources(extent, is_repair=not includes_local), dict[str, str]()
         archives, retry_time = self._locations.archives, time.monotonic() + _RETRY_SECONDS
         if not includes_local:
             names.remove(self._locations.node_name)
@@ -132,8 +157,10 @@ class ExtentReader:
                 if names and time.monotonic() >= hedge_time:
                     for attempt in running.values():
                         attempt.source.demote_source()
+                        if attempt.measures_latency:  # If it is cancelled, this is its only sample.
+                            self._latencies.record_duration(attempt.name, HEDGE_SECONDS)
                     name = names.pop(0)
-                    attempt = _Attempt(name, self._sources[name], is_repair=not includes_local)
+                    attempt = self._create_attempt(name, extent, is_repair=not includes_local)
                     running[asyncio.create_task(self._read_source(name, read_copy, attempt))] = (
                         attempt
                     )
@@ -165,7 +192,27 @@ class ExtentReader:
                 return data
         raise CorruptionError(f"every copy of {describe_extent(extent)} is corrupt or missing")
 
-    def _list_sources(self, extent: ByteRange) -> list[str]:
+    def _create_attempt(self, name: str, extent: ByteRange, *, is_repair: bool) -> _Attempt:
+        is_peer = name != self._locations.node_name and name not in self._locations.archives
+        is_small = is_peer and not is_repair and extent.length <= _MAX_SMALL_READ_BYTES
+        return _Attempt(
+            name,
+            self._sources[name],
+            is_repair=is_repair,
+            progress_time=time.monotonic(),
+            measures_latency=is_small,
+            is_lookup=is_small and has_kind(extent.file_name, "ledger"),
+        )
+
+    def _sort_by_distance(self, holders: Sequence[str]) -> list[str]:
+        """Return the other holders: those in this node's failure domain, then by their latency."""
+        own_name, domains = self._locations.node_name, self._locations.placement.domains.by_node
+        peers = [name for name in holders if name != own_name]
+        neighbors = [name for name in peers if domains[name] == domains.get(own_name)]
+        others = [name for name in peers if name not in neighbors]
+        return neighbors + self._latencies.sort_holders(others)
+
+    def _list_sources(self, extent: ByteRange, *, is_repair: bool) -> list[str]:
         """Order: this node, the holders, the archives, and then nodes that once were holders."""
         locations, now = self._locations, time.monotonic()
         holders, members = locations.placement.get_holders(extent), locations.placement.members
@@ -173,7 +220,8 @@ class ExtentReader:
         serving_urls = [
             url for url in urls if locations.archives[url].has_served_file(extent.file_name)
         ]
-        likely = [locations.node_name, *serving_urls, *holders]
+        nearest_first = holders if is_repair else self._sort_by_distance(holders)
+        likely = [locations.node_name, *serving_urls, *nearest_first]
         likely.sort(key=lambda name: self._sources[name].demotion_end_time > now)
         absent_nodes = locations.placement.absent_nodes
         others = sorted(
@@ -184,9 +232,9 @@ class ExtentReader:
     async def _read_source(
         self, name: str, read_copy: _ReadFunction, attempt: _Attempt
     ) -> memoryview | None:
-        source = attempt.source
-        async with source.repair_semaphore if attempt.is_repair else source.semaphore:
-            attempt.is_queued, attempt.progress_time = False, time.monotonic()
+        async with attempt.get_semaphore():
+            start_time = time.monotonic()
+            attempt.is_queued, attempt.progress_time = False, start_time
             try:
                 data = await read_copy(name, attempt)
             except MissingArchiveError:
@@ -196,6 +244,8 @@ class ExtentReader:
                 ):
                     raise
         attempt.source.answer_time = time.monotonic()
+        if attempt.measures_latency:
+            self._latencies.record_duration(name, attempt.source.answer_time - start_time)
         return data
 
     async def _read_extent(self, extent: Extent, name: str, attempt: _Attempt) -> memoryview | None:
@@ -240,5 +290,6 @@ class ArchiveReader(ExtentReader):
     def __init__(self, locations: CopyLocations) -> None:
         super().__init__(locations, lambda _: None)
 
-    def _list_sources(self, extent: ByteRange) -> list[str]:
-        return [name for name in super()._list_sources(extent) if name in self._locations.archives]
+    def _list_sources(self, extent: ByteRange, *, is_repair: bool) -> list[str]:
+        names = super()._list_sources(extent, is_repair=is_repair)
+        return [name for name in names if name in self._locations.archives]
