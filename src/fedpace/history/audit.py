@@ -33,9 +33,7 @@ async def iterate_attributions(source: HistorySource) -> AsyncIterator[Attributi
     # Newest first. An older copy may yet replace them.
     recent = OrderedDict[Hashable, Attribution]()
     async for records in iterate_record_batches_backward(
-        source.history,
-        source.read_extent,
-        lambda entry: not isinstance(entry, Seal) or entry.has_attributions,
+        source, lambda entry: not isinstance(entry, Seal) or entry.has_attributions
     ):
         for _, data in reversed(records):
             if (attribution := decode_value(data, _AnyRecord).attribution) is None:

@@ -1,9 +1,9 @@
 """Finds the identifiers of the devices in a segment. The state holds only their hashes."""
 
-from collections.abc import Iterable
+from collections.abc import AsyncIterator, Iterable
 
 from fedpace.history.reader import EncodedRecords, HistorySource
-from fedpace.ledger.records import BatchRecord, Record, SegmentRecord, decode_record, decode_value
+from fedpace.ledger.records import BatchRecord, Record, Seal, SegmentRecord, decode_record
 from fedpace.ledger.segments import get_record_sequence, list_segments
 
 # The device identifier of each payload offset, by the segment's identifier.
@@ -29,11 +29,20 @@ async def read_device_ids(source: HistorySource, segment_ids: Iterable[int]) -> 
                 device_ids.update(get_device_ids(decode_record(data), sequence))
                 sequences.remove(sequence)
 
+    async def iterate_holding_seals(descending_sequences: list[int]) -> AsyncIterator[Seal]:
+        index = source.open_seal_index()
+        async for seal in index.iterate_seals_after(descending_sequences[-1] - 1):
+            if descending_sequences[-1] <= seal.sequence:
+                yield seal
+            while descending_sequences[-1] <= seal.sequence:
+                descending_sequences.pop()
+                if not descending_sequences:
+                    return
+
     search_records(source.history.records)
     if sequences:
-        async for seal in source.open_seal_index().iterate_seals_after(min(sequences) - 1):
-            if min(sequences) <= seal.sequence:
-                search_records(decode_value(await source.read_extent(seal.records), EncodedRecords))
-            if not sequences:
-                break
+        seals = iterate_holding_seals(sorted(sequences, reverse=True))
+        async for group in source.iterate_record_groups(seals):
+            for _, records in group:
+                search_records(records)
     return device_ids

@@ -9,10 +9,10 @@ from typing import NamedTuple
 from fedpace.errors import CorruptionError
 from fedpace.extents.local import describe_extent
 from fedpace.history.reader import (
+    MAX_GROUP_SIZE,
     HistorySource,
     decode_records,
     group_extents,
-    read_sealed_records,
     read_sealed_state,
 )
 from fedpace.history.retention import (
@@ -28,6 +28,9 @@ from fedpace.ledger.snapshot import decode_snapshot_metadata
 from fedpace.ledger.state import LedgerState, Metadata
 
 _MAX_CONCURRENT_GROUPS = 8
+# Each request waits for one or two read barriers, so many seals share one round of requests.
+_BATCH_EXTENT_COUNT = _MAX_CONCURRENT_GROUPS * MAX_GROUP_SIZE
+_BATCH_BYTES = 64 << 20
 _ADVICE = "copy the export again, or write a new one"
 
 _Copies = dict[Extent, bytes | memoryview]
@@ -50,15 +53,22 @@ async def iterate_exported_extents(
             return await read_page(source.read_extent, extent)
         return []
 
-    shared_filter = SharedExtentFilter()
+    shared_filter, extents, byte_count = SharedExtentFilter(), list[Extent](), 0
     async for entry in SealIndex(history.seals, read_intact_page).iterate_entries(lambda _: True):
-        yield start_seal.version, shared_filter.list_new_extents(entry, start_seal.sequence)
+        extents += (new_extents := shared_filter.list_new_extents(entry, start_seal.sequence))
+        byte_count += sum(extent.length for extent in new_extents)
+        if len(extents) >= _BATCH_EXTENT_COUNT or byte_count >= _BATCH_BYTES:
+            yield start_seal.version, extents
+            extents, byte_count = [], 0
+    yield start_seal.version, extents
     if history.has_payloads:
-        async for seal in source.open_seal_index().iterate_seals_after(start_seal.sequence):
-            yield (
-                seal.version,
-                await _list_extents(await read_sealed_records(source.read_extent, seal)),
-            )
+        seals = source.open_seal_index().iterate_seals_after(start_seal.sequence)
+        async for group in source.iterate_record_groups(seals):
+            version, extents = start_seal.version, []
+            for seal, records in group:
+                version = seal.version
+                extents += await _list_extents(decode_records(records))
+            yield version, extents
         yield history.version, await _list_extents(decode_records(history.records))
 
 
@@ -68,7 +78,9 @@ async def read_in_groups(
     consume_copies: Callable[[_Copies], Awaitable[None]] | None = None,
 ) -> set[Extent]:
     """Read `extents` with bounded memory, and return those that have no intact copy."""
-    groups = group_extents(dict.fromkeys(extents), lambda extent: extent)
+    # Neighbours in a file then share a group, which a node reads as one span.
+    ordered_extents = sorted(set(extents), key=lambda item: (item.file_name, item.offset))
+    groups = group_extents(ordered_extents, lambda extent: extent)
     missing_extents: set[Extent] = set()
 
     async def read_remaining_groups() -> None:

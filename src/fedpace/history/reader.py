@@ -7,7 +7,7 @@ from typing import NamedTuple, Protocol, TypeVar
 
 import msgspec
 
-from fedpace.errors import CorruptionError, UnavailableError
+from fedpace.errors import CorruptionError, FedpaceError, UnavailableError
 from fedpace.extents.local import describe_extent
 from fedpace.history.seal_index import ReadExtentFunction, SealIndex, open_seal_index
 from fedpace.ledger.machine import add_seal, apply_record
@@ -26,6 +26,8 @@ from fedpace.ledger.state import LedgerState
 
 MAX_GROUP_SIZE = 256
 _GROUP_BYTES = 8 << 20
+# Each group of seals is this much longer than the last, so a search that ends early reads little.
+_SEAL_GROUP_GROWTH_FACTOR = 4
 _MAX_PRUNING_RETRY_COUNT = 3
 
 _Item = TypeVar("_Item")
@@ -146,18 +148,37 @@ class HistorySource(NamedTuple):
     async def find_start_seal(self, version: int = 0) -> Seal:
         return await self.history.find_start_seal(self.read_extent, version)
 
+    async def iterate_record_groups(
+        self, seals: AsyncIterator[Seal]
+    ) -> AsyncIterator[Iterator[tuple[Seal, EncodedRecords]]]:
+        """Yield the seals' records, in groups of one request each.
+
+        An iterator raises CorruptionError only once it reaches a seal whose records are lost.
+        """
+
+        def decode_contents(
+            group: list[Seal], contents: Sequence[bytes | memoryview | None]
+        ) -> Iterator[tuple[Seal, EncodedRecords]]:
+            for seal, content in zip(group, contents, strict=True):
+                yield seal, decode_value(require_content(seal.records, content), EncodedRecords)
+
+        async for group in group_seals(seals):
+            yield decode_contents(group, await self.read_extents([item.records for item in group]))
+
     async def read_records(
         self, state: LedgerState, last_seal: Seal | None = None
     ) -> AsyncIterator[tuple[int, Record]]:
         """Yield the valid records after a sealed `state`. Pass each to `replay_record`."""
-        async for seal in self.open_seal_index().iterate_seals_after(state.metadata.sequence):
-            for item in await read_sealed_records(self.read_extent, seal):
-                yield item
-            # An import adds its seal without a record, so seals are taken from the index.
-            if not add_seal(state, seal):
-                raise CorruptionError(f"the seal at sequence={seal.sequence} is out of order")
-            if seal == last_seal:
-                return
+        seals = self.open_seal_index().iterate_seals_after(state.metadata.sequence, last_seal)
+        async for group in self.iterate_record_groups(seals):
+            for seal, records in group:
+                for item in decode_records(records):
+                    yield item
+                # An import adds its seal without a record, so seals are taken from the index.
+                if not add_seal(state, seal):
+                    raise CorruptionError(f"the seal at sequence={seal.sequence} is out of order")
+                if seal == last_seal:
+                    return
         for item in decode_records(self.history.records):
             yield item
 
@@ -221,16 +242,38 @@ def capture_history(state: LedgerState, unsealed_records: EncodedRecords) -> His
     )
 
 
+async def group_seals(seals: AsyncIterator[Seal]) -> AsyncIterator[list[Seal]]:
+    """Split `seals` into groups whose records suit one call of `read_extents`.
+
+    An unreadable page raises its error after the seals before it have been yielded.
+    """
+    group: list[Seal] = []
+    byte_count, max_count = 0, 1
+    try:
+        async for seal in seals:
+            group.append(seal)
+            byte_count += seal.records.length
+            if byte_count >= _GROUP_BYTES or len(group) == max_count:
+                yield group
+                group, byte_count = [], 0
+                max_count = min(_SEAL_GROUP_GROWTH_FACTOR * max_count, MAX_GROUP_SIZE)
+    except FedpaceError:
+        if group:
+            yield group
+        raise
+    if group:
+        yield group
+
+
 async def iterate_record_batches_backward(
-    history: History,
-    read_extent: ReadExtentFunction,
-    is_selected: Callable[[SealEntry], bool] = lambda _: True,
+    source: HistorySource, is_selected: Callable[[SealEntry], bool] = lambda _: True
 ) -> AsyncIterator[EncodedRecords]:
     """Yield the unsealed records, and then those of each selected seal from the newest on."""
-    yield history.records
-    index = open_seal_index(history.seals, read_extent)
-    async for seal in index.iterate_seals(is_selected, is_newest_first=True):
-        yield decode_value(await read_extent(seal.records), EncodedRecords)
+    yield source.history.records
+    seals = source.open_seal_index().iterate_seals(is_selected, is_newest_first=True)
+    async for group in source.iterate_record_groups(seals):
+        for _, records in group:
+            yield records
 
 
 async def read_sealed_records(

@@ -10,9 +10,11 @@ from fedpace.history.reader import (
     History,
     HistorySource,
     decode_records,
+    group_seals,
     read_sealed_records,
     read_sealed_state,
     replay_record,
+    require_content,
 )
 from fedpace.ledger.records import Seal, SealEntry, SealRecord, StoredWeights
 from fedpace.ledger.snapshot import decode_snapshot_metadata
@@ -56,12 +58,15 @@ async def _list_earlier_seals(source: HistorySource, seal: Seal) -> Sequence[Sea
 async def find_replayable_seal(source: HistorySource) -> Seal | None:
     """Return the oldest unpruned seal whose snapshot and later records are all intact."""
     seals, pruned_sequence = [], source.history.pruned_sequence
+    unpruned_seals = source.open_seal_index().iterate_seals(
+        lambda entry: entry.sequence >= pruned_sequence, is_newest_first=True
+    )
     with suppress(CorruptionError):
-        async for seal in source.open_seal_index().iterate_seals(
-            lambda entry: entry.sequence >= pruned_sequence, is_newest_first=True
-        ):
-            seals.append(seal)
-            await source.read_extent(seal.records)
+        async for group in group_seals(unpruned_seals):
+            contents = await source.read_extents([seal.records for seal in group])
+            for seal, content in zip(group, contents, strict=True):
+                seals.append(seal)
+                require_content(seal.records, content)
     for seal in reversed(seals):
         with suppress(CorruptionError):
             state = await read_sealed_state(source.read_extent, seal)

@@ -43,8 +43,13 @@ class SealIndex:
             if isinstance(entry, Seal):
                 yield entry
 
-    def iterate_seals_after(self, sequence: int) -> AsyncIterator[Seal]:
-        return self.iterate_seals(lambda entry: entry.sequence > sequence)
+    async def iterate_seals_after(
+        self, sequence: int, last_seal: Seal | None = None
+    ) -> AsyncIterator[Seal]:
+        async for seal in self.iterate_seals(lambda entry: entry.sequence > sequence):
+            yield seal
+            if seal == last_seal:
+                return
 
     async def count_seals_after(self, sequence: int) -> int:
         count, entries = 0, self._entries

@@ -12,7 +12,7 @@ from typing import NamedTuple
 import msgspec
 
 from fedpace.errors import InputError, UnavailableError
-from fedpace.history.reader import capture_history, iterate_record_batches_backward
+from fedpace.history.reader import HistorySource, capture_history, iterate_record_batches_backward
 from fedpace.ledger import records
 from fedpace.ledger.records import Record, decode_record, decode_value
 from fedpace.ledger.timeline.state import EventKind
@@ -65,7 +65,8 @@ class Command(NamedTuple):
         events = state.timeline.events if state.timeline else []
         rollback_versions = [item.version for item in events if item.kind is EventKind.ROLLBACK]
         seal_count = 0
-        async for batch in iterate_record_batches_backward(history, services.store.read):
+        source = HistorySource(history, services.store.read_extents)
+        async for batch in iterate_record_batches_backward(source):
             for index, (_, data) in enumerate(reversed(batch), 1):
                 header, version = decode_value(data, _RecordHeader), None
                 if header.type == "rollback" and rollback_versions:
