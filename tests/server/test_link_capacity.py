@@ -1,6 +1,4 @@
-"""The job rate of a cluster whose uploads share a link with a fifth of the offered throughput."""
-
-from collections import deque
+"""The job rate of a cluster whose uploads share links with a fraction of the offered throughput."""
 
 import numpy as np
 import pytest
@@ -10,99 +8,90 @@ from fedpace.ledger.scheduling_settings import SchedulingSettings
 from fedpace.ledger.settings import Settings
 from fedpace.policy.admission import JobAdmission
 from tests.support.core import NODE_NAMES, MemoryCoordinator
+from tests.support.shared_link import SharedLink
 
 UPLOADS_PER_SECOND, CHECK_INS_PER_SECOND, UPLOAD_TIMEOUT_SECONDS = 4, 20, 10
+POLLS_PER_SECOND = 10
 
 
 class CongestedCluster(MemoryCoordinator):
-    """Runs the default policy on a virtual clock. Each check-in is from a new device."""
+    """Runs the default policy on a virtual clock. Each check-in is from a new device.
 
-    def __init__(self, scheduling):
-        self._now_seconds, self._uploads = 0, deque()
+    `capacities` are the uploads per second of two nodes' links, or of one that both share.
+    """
+
+    def __init__(self, scheduling, capacities):
+        self._now_seconds = 0
         super().__init__(Settings(scheduling=scheduling).resolve_defaults())
         self._admissions = [JobAdmission() for _ in self.state.metadata.members]
+        self._links = [SharedLink(capacity, UPLOAD_TIMEOUT_SECONDS) for capacity in capacities]
         self._generator = np.random.default_rng(0)
 
     def get_time(self):
         return float(self._now_seconds)
 
-    def measure_job_rate(self, duration_seconds):
-        job_count = 0
+    async def measure_rates(self, duration_seconds):
+        """Return each link's jobs and committed uploads per second."""
+        self._job_counts, self._upload_counts = np.zeros((2, len(self._links)))
         for _ in range(duration_seconds):
-            job_count += self._admit_jobs()
+            for index in range(CHECK_INS_PER_SECOND):
+                self._check_in(index)
+                if (index + 1) % (CHECK_INS_PER_SECOND // POLLS_PER_SECOND) == 0:
+                    for link in self._links:
+                        await link.run_poll_interval()
             self._now_seconds += 1
-            self._transfer_uploads()
+            self._commit_uploads()
             if self.state.get_publication_time() <= self.get_time():
                 self.publish_version()
-        return job_count / duration_seconds
+        return self._job_counts / duration_seconds, self._upload_counts / duration_seconds
 
-    def _admit_jobs(self):
-        """Return the number of jobs that start in this second. Each queues its upload at once."""
-        job_count = 0
-        for index in range(CHECK_INS_PER_SECOND):
-            admission = self._admissions[index % len(self._admissions)]
-            time_seconds = self._now_seconds + index / CHECK_INS_PER_SECOND
-            if compute_wait_seconds(self.state, admission, None, set(), time_seconds) == 0:
-                device_id = f"device-{self._now_seconds}-{index}"
-                self.start_job(device_id)
-                self._uploads.append((self._now_seconds, device_id, self.state.metadata.version))
-                job_count += 1
-        return job_count
+    def _check_in(self, index):
+        """A job starts its upload at once."""
+        admission = self._admissions[index % len(self._admissions)]
+        link = self._links[link_index := index % len(self._links)]
+        time_seconds = self._now_seconds + index / CHECK_INS_PER_SECOND
+        link_seconds = link.window.compute_job_wait_seconds()
+        if not compute_wait_seconds(
+            self.state, admission, None, set(), time_seconds, link_wait_seconds=link_seconds
+        ):
+            device_id = f"device-{self._now_seconds}-{index}"
+            self.start_job(device_id)
+            link.start_transfer((device_id, self.state.metadata.version))
+            self._job_counts[link_index] += 1
 
-    def _transfer_uploads(self):
-        """Drop the uploads that have timed out, and commit the oldest `UPLOADS_PER_SECOND`."""
-        while self._uploads and self._uploads[0][0] < self._now_seconds - UPLOAD_TIMEOUT_SECONDS:
-            self._uploads.popleft()
-        count = min(len(self._uploads), UPLOADS_PER_SECOND)
-        uploads = [
-            (*self._uploads.popleft()[1:], self._generator.normal(0, 0.01, self.schema.size))
-            for _ in range(count)
-        ]
-        if uploads:
-            self.upload_updates(*uploads)
+    def _commit_uploads(self):
+        for index, (link, name) in enumerate(zip(self._links, NODE_NAMES, strict=False)):
+            uploads = [
+                (*label, self._generator.normal(0, 0.01, self.schema.size))
+                for label in link.completed_labels
+            ]
+            link.completed_labels.clear()
+            self._upload_counts[index] += len(uploads)
+            if uploads:
+                self.apply_record(self.prepare_segment(uploads, name))
 
 
 @pytest.mark.parametrize(
     "scheduling",
     [
         pytest.param(SchedulingSettings(job_rate_per_second=UPLOADS_PER_SECOND), id="fixed_rate"),
-        pytest.param(
-            SchedulingSettings(),
-            id="default_rate",
-            marks=pytest.mark.xfail(
-                strict=True, raises=AssertionError, reason="the job rate ignores upload timeouts"
-            ),
-        ),
+        pytest.param(SchedulingSettings(), id="default_rate"),
     ],
 )
-def test_job_rate_falls_to_at_most_twice_the_link_capacity(scheduling):
-    cluster = CongestedCluster(scheduling)
-    cluster.measure_job_rate(600)
-    assert cluster.measure_job_rate(200) <= 2 * UPLOADS_PER_SECOND
-
-
-_EQUAL_SHARES = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="every node admits an equal share of the jobs"
-)
+async def test_job_rate_falls_to_at_most_twice_the_link_capacity(scheduling):
+    cluster = CongestedCluster(scheduling, [UPLOADS_PER_SECOND])
+    await cluster.measure_rates(600)
+    (job_rate,), (upload_rate,) = await cluster.measure_rates(200)
+    assert job_rate <= 2 * UPLOADS_PER_SECOND
+    assert upload_rate >= 0.8 * UPLOADS_PER_SECOND
 
 
 @pytest.mark.timeout(120)
-@pytest.mark.parametrize("capacities", [(3, 3), pytest.param((4, 2), marks=_EQUAL_SHARES)])
-def test_node_admits_only_what_its_link_can_receive(capacities):
-    """`capacities` are two nodes' uploads per second. The fleet's job rate is their sum."""
-    cluster = CongestedCluster(SchedulingSettings(job_rate_per_second=sum(capacities)))
-    queues, job_counts = [deque(), deque()], [0, 0]
-    for seconds in range(800):
-        cluster._admit_jobs()
-        while cluster._uploads:
-            _, device_id, version = cluster._uploads.popleft()
-            node_index = int(device_id.rpartition("-")[2]) % 2
-            queues[node_index].append((device_id, version, 0.01))
-            job_counts[node_index] += seconds >= 600
-        cluster._now_seconds += 1
-        for queue, capacity, name in zip(queues, capacities, NODE_NAMES, strict=True):
-            if uploads := [queue.popleft() for _ in range(min(capacity, len(queue)))]:
-                cluster.apply_record(cluster.prepare_segment(uploads, name))
-        if cluster.state.get_publication_time() <= cluster.get_time():
-            cluster.publish_version()
-    assert job_counts[1] <= 1.2 * capacities[1] * 200
+@pytest.mark.parametrize("capacities", [(3, 3), (4, 2)])
+async def test_node_admits_only_what_its_link_can_receive(capacities):
+    """The fleet's job rate is the sum of `capacities`."""
+    cluster = CongestedCluster(SchedulingSettings(job_rate_per_second=sum(capacities)), capacities)
+    await cluster.measure_rates(600)
+    job_rates, upload_rates = await cluster.measure_rates(200)
+    assert job_rates[1] <= 1.2 * capacities[1]
+    assert upload_rates[1] >= 0.8 * capacities[1]

@@ -215,6 +215,7 @@ def compute_wait_seconds(
     is_excluded: bool = False,
     device_id: str | None = None,
     failures: cap_budget.FailureHistory | None = None,
+    link_wait_seconds: float = 0.0,
 ) -> float:
     """Return the seconds that a device should wait before it asks again; 0 means train now."""
     metadata, wait_seconds = state.metadata, state.compute_check_in_wait(device, now_seconds)
@@ -231,6 +232,7 @@ def compute_wait_seconds(
         now_seconds=now_seconds,
         node_count=len(metadata.members),
     )
+    wait_seconds = wait_seconds or link_wait_seconds
     if cap_bytes and wait_seconds:
         return max(wait_seconds, cap_budget.compute_minimum_wait(cap_bytes))
     return wait_seconds

@@ -23,6 +23,7 @@ from fedpace.server.replica.replica import Replica
 from fedpace.server.replica.slowness import SlownessMonitor
 from fedpace.server.replica.versions import VersionCatalog
 from fedpace.server.stale_data.guard import StaleDataGuard
+from fedpace.transport.transfer_window import TransferWindow
 
 
 @dataclass(frozen=True)
@@ -34,6 +35,7 @@ class Services:
     seal_reader: SealReader
     versions: VersionCatalog
     ingest: Ingest
+    window: TransferWindow
     admission: Admission
     rate_limiter: RateLimiter
     monitor: HeartbeatMonitor

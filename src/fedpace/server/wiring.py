@@ -150,6 +150,7 @@ def start_services(
         store,
         spool_files,
         front_end.channel,
+        window=front_end.window,
     )
     versions = VersionCatalog(replica, store, seal_reader)
     monitor = HeartbeatMonitor(replica, storage.peer_client, store)
@@ -191,7 +192,7 @@ def start_services(
         link = front_end.reader.shared.link
         group.create_task(LinkProbe(link, partial(_list_probed_peers, store)).run())
         link_signal = LinkSignal(link, storage.peer_client.send_monitor)
-        group.create_task(link_signal.control_windows([store.background_window]))
+        group.create_task(link_signal.control_windows([front_end.window, store.background_window]))
     group.create_task(backpressure.run(front_end.reader.shared))
     group.create_task(ingest.run())
     group.create_task(spool.delete_unreported_files())
@@ -229,6 +230,7 @@ def start_services(
         seal_reader=seal_reader,
         versions=versions,
         ingest=ingest,
+        window=front_end.window,
         admission=Admission(
             replica,
             store,

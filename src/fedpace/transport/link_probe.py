@@ -40,6 +40,7 @@ class LinkState(ctypes.Structure):
         ("delay_seconds", ctypes.c_double),
         ("update_time", ctypes.c_double),
         ("demand_time", ctypes.c_double),  # When a window of any process last needed the delay.
+        ("overload_time", ctypes.c_double),  # When uploads last had a long wait in any process.
     )
 
 

@@ -2,18 +2,22 @@
 
 import asyncio
 import math
+import socket
 import time
 from collections.abc import Sequence
 from typing import NoReturn, Protocol
 
 from fedpace.transport.link_probe import MAX_AGE_SECONDS, TARGET_DELAY_SECONDS, LinkState
+from fedpace.transport.receive_buffers import restore_receive_buffer, restrict_receive_buffer
 from fedpace.transport.send_monitor import SendMonitor
+from fedpace.transport.transfer_window import TransferKind, TransferWindow
 
 POLL_SECONDS = 0.1
-_TARGET_LATE_SECONDS = 0.2
+_TARGET_LATE_SECONDS = 0.4
 # Late copies count only beside a standing queue or heavy loss. A long path with some random loss
 # makes them late too, and fewer devices would not help.
 _SHORT_QUEUE_SECONDS, _HEAVY_LOSS_SHARE = 0.002, 0.04
+_OVERLOAD_WAIT_SECONDS = 1.0
 
 
 class Window(Protocol):
@@ -45,3 +49,17 @@ class LinkSignal:
                 window.update_limit(now, congestion)
                 if window.needs_signal():
                     self._state.demand_time = now
+                if (
+                    isinstance(window, TransferWindow)
+                    and window.compute_wait_seconds(TransferKind.UPLOAD) > _OVERLOAD_WAIT_SECONDS
+                ):
+                    self._state.overload_time = now
+
+
+async def control_receive_buffers(listener: socket.socket, state: LinkState) -> NoReturn:
+    while True:
+        await asyncio.sleep(POLL_SECONDS)
+        if time.monotonic() - state.overload_time < MAX_AGE_SECONDS:
+            restrict_receive_buffer(listener)
+        else:
+            restore_receive_buffer(listener, is_connected=False)

@@ -18,6 +18,7 @@ from contextlib import suppress
 from typing import Any, TypeVar, cast
 
 from fedpace.model.encoding import ByteBuffer
+from fedpace.transport.receive_buffers import has_restricted_buffer, restore_receive_buffer
 from fedpace.transport.tcp_info import TcpInfo, read_tcp_info
 
 _Result = TypeVar("_Result")
@@ -27,6 +28,7 @@ _SMALL_MESSAGE_BYTES = 32 << 10
 # Other tasks run after this much has been decrypted, which takes about a millisecond.
 _FILL_SLICE_BYTES = 2 << 20
 _RECORD_BYTES = 16 << 10
+_MAX_UNSENT_BYTES = 32 << 10
 _TCP_CORK: int | None = getattr(socket, "TCP_CORK", None)
 # OpenSSL releases the GIL for a whole handshake step or write. No call in these threads blocks.
 _TLS_THREADS = ThreadPoolExecutor(min(os.cpu_count() or 1, 4), "tls")
@@ -115,6 +117,18 @@ class SocketStream:
 
     def read_tcp_info(self) -> TcpInfo:
         return read_tcp_info(self._socket)
+
+    def has_restricted_buffer(self) -> bool:
+        return has_restricted_buffer(self._socket)
+
+    def restore_receive_buffer(self) -> None:
+        restore_receive_buffer(self._socket, is_connected=True)
+
+    def limit_unsent_bytes(self) -> None:
+        """Make a send last about as long as its transfer, and not only until it is buffered."""
+        if (option := getattr(socket, "TCP_NOTSENT_LOWAT", None)) is not None:
+            with suppress(OSError):
+                self._socket.setsockopt(socket.IPPROTO_TCP, option, _MAX_UNSENT_BYTES)
 
     def get_descriptor(self) -> int:
         return self._descriptor

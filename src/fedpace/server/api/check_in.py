@@ -122,7 +122,7 @@ class CheckInService:
         reply: Reply[bytes],
     ) -> None:
         device_id, validation = request.device_id, self._validation
-        wait_seconds = self._compute_wait_seconds(device_id, features)
+        wait_seconds = self._compute_wait_seconds(request, features)
         body = self._encode_answer(request, features, wait_seconds, trial)
         job = None
         if not wait_seconds:
@@ -208,8 +208,8 @@ class CheckInService:
             return version is not None and has_missed_rollback(metadata, version, abort_version)
         return False
 
-    def _compute_wait_seconds(self, device_id: str, features: Set[Feature]) -> float:
-        state, activity = self._replica.state, self._services.activity
+    def _compute_wait_seconds(self, request: CheckInRequest, features: Set[Feature]) -> float:
+        state, activity, device_id = self._replica.state, self._services.activity, request.device_id
         device, now_seconds = state.find_device(device_id), self._replica.clock.get_time()
         is_excluded = bool(state.metadata.settings.jobs.excluded) and membership.is_excluded(
             state, compute_device_key(device_id)
@@ -223,6 +223,7 @@ class CheckInService:
             is_excluded=is_excluded,
             device_id=device_id,
             failures=activity.failed_jobs.find_history(device_id),
+            link_wait_seconds=request.link_wait_seconds,
         )
         if not seconds:
             activity.failed_jobs.record_job(device_id)

@@ -38,7 +38,7 @@ class DeviceApi:
         self.check_ins = CheckInService(services, self._validation)
         self.check_ins.failure_reports.register_query(services.broadcast)
         self._check_in_endpoint = CheckInEndpoint(
-            services.replica.state.schema, services.authenticator, reader, channel
+            services.replica.state.schema, services.authenticator, reader, channel, services.window
         )
 
     def get_routes(self) -> list[Route]:

@@ -4,6 +4,7 @@ import re
 
 from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.transport.http.messages import Request, Response, build_refusal_response, shorten_text
+from fedpace.transport.transfer_window import TransferKind, TransferWindow
 
 _RANGE_PATTERN = re.compile(r"bytes=([0-9]{0,30})-([0-9]{0,30})", re.I)
 
@@ -34,6 +35,32 @@ def build_download_response(request: Request, digest: bytes, weights: bytes) -> 
         return response
     headers.append(("content-range", f"bytes {start}-{stop - 1}/{length}"))
     return Response(206, headers, memoryview(weights)[start:stop])
+
+
+async def admit_download(window: TransferWindow, response: Response) -> Response:
+    """Return `response` once it has a slot, or release its body and raise RefusedError."""
+    if response.status not in (200, 206):
+        return response
+    kind, total_length, release_content = TransferKind.DOWNLOAD, 0, response.release_body
+    if response.status == 206:
+        range_text = dict(response.headers)["content-range"]
+        if range_text.startswith("bytes 0-"):
+            total_length = int(range_text.rpartition("/")[2])
+        else:
+            kind = TransferKind.CONTINUATION
+    try:
+        slot = await window.acquire_slot(kind, len(response.body), total_length)
+    except BaseException:
+        if release_content is not None:
+            release_content()
+        raise
+
+    def release_body() -> None:
+        slot.release()
+        if release_content is not None:
+            release_content()
+
+    return Response(*response[:3], release_body, window.is_limited())
 
 
 def _parse_range(text: str, length: int) -> tuple[int, int] | None:

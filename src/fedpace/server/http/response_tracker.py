@@ -16,11 +16,11 @@ class ResponseTracker:
         self._handler, self._sending_count = handler, 0
 
     async def handle_request(self, request: Request) -> Response:
-        status, headers, body, release_body = response = await self._handler(request)
-        if len(body) < _MINIMUM_TRACKED_BYTES:
+        response = await self._handler(request)
+        if len(response.body) < _MINIMUM_TRACKED_BYTES:
             return response
         self._sending_count += 1
-        return Response(status, headers, body, partial(self._finish_response, release_body))
+        return response._replace(release_body=partial(self._finish_response, response.release_body))
 
     async def wait_until_sent(self) -> None:
         while self._sending_count:

@@ -10,6 +10,7 @@ from fedpace.extents.space import DiskFullError
 from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.runtime.handler_errors import report_handler_error
 from fedpace.server.activity import Activity
+from fedpace.server.http.downloads import admit_download
 from fedpace.server.http.request_queue import RequestQueue
 from fedpace.transport.held_requests import hold_request
 from fedpace.transport.http.messages import (
@@ -19,6 +20,7 @@ from fedpace.transport.http.messages import (
     build_refusal_response,
     shorten_text,
 )
+from fedpace.transport.transfer_window import TransferWindow
 
 
 class Route(NamedTuple):
@@ -44,7 +46,7 @@ class Router:
     """Refuses everything until it has routes, which a node adds once it has caught up."""
 
     def __init__(self, activity: Activity) -> None:
-        self._activity = activity
+        self._activity, self.window = activity, TransferWindow()
         self._routes: list[tuple[re.Pattern[str], Route]] = []
         self._closed_message = "this node is catching up with the ledger"
         self._active_count = 0
@@ -62,6 +64,9 @@ class Router:
         for queue in self._queues.values():
             queue.refuse_requests(Reason.UNAVAILABLE, self._closed_message)
         while self._active_count:
+            self.window.refuse_waiters(
+                lambda: RefusedError(Reason.UNAVAILABLE, self._closed_message)
+            )
             await asyncio.sleep(0.01)
 
     def has_held_requests(self) -> bool:
@@ -89,6 +94,8 @@ class Router:
             if (admission := self._queues[route_name].acquire_admission()) is not None:
                 await hold_request(admission)
             response = await self._call_handler(request, route, arguments)
+            if route.is_immutable and request.method == "GET":
+                response = await admit_download(self.window, response)
         except Exception as error:
             refusal = convert_to_refusal(error)
             if not isinstance(error, BodyInterruptedError):

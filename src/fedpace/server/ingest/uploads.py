@@ -28,6 +28,7 @@ from fedpace.transport.http.messages import (
     build_json_response,
     parse_integer,
 )
+from fedpace.transport.transfer_window import Slot, TransferKind, TransferWindow
 
 # Follows the model's prefix. Its groups are the base version and the device.
 UPDATE_PATTERN = "/updates/([^/]*)/(.*)"
@@ -47,7 +48,9 @@ class Ingest:
         ledger: Channel,
         *,
         is_in_worker: bool = False,
+        window: TransferWindow | None = None,
     ) -> None:
+        self._window = window or TransferWindow()
         self._schema, self._authenticator = schema, authenticator
         self._reader, self._ledger = reader, ledger
         check_free_space = store.locations.disk.space.check_free_space
@@ -83,24 +86,43 @@ class Ingest:
         self, upload: UploadRequest, request: Request
     ) -> Receipt | UploadProgress:
         """Return a receipt only for a durable update. UnavailableError leaves the outcome open."""
-
-        async def commit_if_authorized(_: UploadRequest, payload: ByteBuffer) -> Receipt | None:
-            # The body can arrive long after the headers, and after a revocation.
-            await self._authorize_request(request, upload.device_id)
-            return await self._commit_payload(upload, payload)
-
         ledger = self._ledger
         if not await ledger.call(
             calls.ADMIT_UPLOAD, calls.UploadIdentity.from_request(upload)
         ) and (receipt := await ledger.call(calls.RESOLVE_UPLOAD, upload)):
             return receipt
-        result = await self._receiver.receive_payload(upload, request.body, commit_if_authorized)
+        result = await self._receive_upload(upload, request)
         if isinstance(result, Receipt) or (result is not None and upload.is_ranged):
             return result
         if (receipt := await ledger.call(calls.RESOLVE_UPLOAD, upload)) is None:
             # The spool entry was evicted, or uploads were paused just while the record was applied.
             raise UnavailableError("the upload was not recorded")
         return receipt
+
+    async def _receive_upload(
+        self, upload: UploadRequest, request: Request
+    ) -> Receipt | UploadProgress | None:
+        window, slot = self._window, Slot(self._window, 0)
+
+        async def commit_if_authorized(_: UploadRequest, payload: ByteBuffer) -> Receipt | None:
+            slot.renew(len(payload))
+            # The body can arrive long after the headers, and after a revocation.
+            await self._authorize_request(request, upload.device_id)
+            return await self._commit_payload(upload, payload)
+
+        if byte_count := upload.stop - upload.start:
+            kind, total_length = _classify_range(upload.start, upload.payload_length)
+            slot = await window.acquire_slot(kind, byte_count, total_length)
+        try:
+            result = await self._receiver.receive_payload(
+                upload, request.body, commit_if_authorized
+            )
+        finally:
+            slot.release()
+        if not byte_count and isinstance(result, UploadProgress):
+            # Clients send the body that follows this query without `Expect`.
+            window.check_capacity(_classify_range(result.offset, upload.payload_length)[0])
+        return result
 
     async def _write_upload(self, upload: UploadRequest, payload: ByteBuffer) -> Receipt | None:
         try:
@@ -118,3 +140,7 @@ class Ingest:
         except RefusedError:
             await self._ledger.call(calls.DISCARD_PARTIAL, upload.compute_spool_key())
             raise
+
+
+def _classify_range(start: int, payload_length: int) -> tuple[TransferKind, int]:
+    return (TransferKind.CONTINUATION, 0) if start else (TransferKind.UPLOAD, payload_length)

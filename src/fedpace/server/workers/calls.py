@@ -28,6 +28,7 @@ class CheckInRequest(msgspec.Struct, array_like=True, gc=False):
     device_id: str
     subject: str
     headers: dict[str, str]  # Those whose names start with "fedpace-".
+    link_wait_seconds: float = 0.0  # Positive while transfers wait for the node's link.
 
 
 class WorkerReport(msgspec.Struct):

@@ -94,7 +94,9 @@ class DownloadCache:
         entry = entry or await self._fetch_entry(path, header)
         entry.response_count += 1
         try:
-            status, headers, body, _ = build_download_response(request, entry.digest, entry.content)
+            status, headers, body, *_ = build_download_response(
+                request, entry.digest, entry.content
+            )
         except RefusedError:
             self._release_entry(path, entry)
             raise

@@ -26,6 +26,7 @@ from fedpace.server.workers.worker import WorkerConfig
 from fedpace.transport.channel import Channel, SocketChannel
 from fedpace.transport.http.server import serve_http
 from fedpace.transport.http.ticket_keys import rotate_ticket_key
+from fedpace.transport.link_signal import control_receive_buffers
 from fedpace.transport.peers import PeerServer
 from fedpace.transport.stream_server import create_listener
 from fedpace.transport.tls import TlsFiles
@@ -44,6 +45,7 @@ class FrontEnd:
         self.activity, self.rate_limiter = Activity(), RateLimiter(config.limits)
         self.channel = Channel()  # For the requests that the ledger process receives itself.
         self._router = Router(self.activity)
+        self.window = self._router.window
         self._responses = ResponseTracker(self._router.handle_request)
         self._pool: WorkerSupervisor | None = None
 
@@ -88,6 +90,8 @@ class FrontEnd:
                     has_held_requests=self._router.has_held_requests,
                 )
             )
+        if peer_server is not None:
+            group.create_task(control_receive_buffers(listener, shared.link))
         shared.ticket_key.randomize_bytes()
         group.create_task(rotate_ticket_key(shared.ticket_key))
         self._view_writer = ViewWriter(replica, store, shared)

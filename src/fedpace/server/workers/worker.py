@@ -113,6 +113,8 @@ class _Worker:
             calls.RECORD_WRITE, write
         )
         authenticator = Authenticator(directory.credentials_directory)
+        self._router, self._forwarder = Router(self._activity), Forwarder(ledger)
+        window = self._router.window
         memory_bytes = node.limits.upload_memory_bytes // config.worker_count
         self._ingest = Ingest(
             self._schema,
@@ -123,12 +125,12 @@ class _Worker:
             SpoolFiles(directory.spool_directory),
             ledger,
             is_in_worker=True,
+            window=window,
         )
         self._downloads = DownloadCache(
             authenticator, self._reader, ledger, node.limits, config.worker_count
         )
-        self._router, self._forwarder = Router(self._activity), Forwarder(ledger)
-        self._check_ins = CheckInEndpoint(self._schema, authenticator, self._reader, ledger)
+        self._check_ins = CheckInEndpoint(self._schema, authenticator, self._reader, ledger, window)
         self._extents = LocalExtents(self._store.locations.disk, self._forwarder)
         self._responses = ResponseTracker(self._handle_request)
         self._is_open, self._reported_error_count = False, 0
@@ -150,7 +152,9 @@ class _Worker:
                 self._peer_server.receive_replica_connections(replica_socket)
             if self._link_signal is not None:
                 group.create_task(
-                    self._link_signal.control_windows([self._store.background_window])
+                    self._link_signal.control_windows(
+                        [self._router.window, self._store.background_window]
+                    )
                 )
             await self._ledger.closed
             os._exit(0)
@@ -210,7 +214,8 @@ class _Worker:
                 Route("extents", prefix + EXTENTS_PATTERN, {"POST": self._extents.handle_request}),
             ]
             for name, pattern in view.download_patterns:
-                routes.append(Route(name, pattern, {"GET": self._downloads.handle_download}))
+                handlers = {"GET": self._downloads.handle_download}
+                routes.append(Route(name, pattern, handlers, is_immutable=True))
             self._router.open_routes(routes, self._backpressure.is_limiting_requests)
 
     async def _build_report(self, poll: calls.Poll) -> calls.WorkerReport:

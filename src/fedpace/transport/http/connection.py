@@ -32,6 +32,8 @@ _HEAD_TIMEOUT_SECONDS = 75.0
 # A response may take this long, plus its time on a link of 4 kbit/s.
 _RESPONSE_TIMEOUT_SECONDS = 60.0
 _MINIMUM_BYTES_PER_SECOND = 500
+# After a 503 on a full link. The client has this long to read it, before the reset.
+_LINGER_SECONDS = 5.0
 _DISCARD_IDLE_SECONDS, _MINIMUM_DISCARD_BYTES_PER_SECOND = 5.0, 100
 # Also the most of a body that a request holds while it waits for its turn.
 _HEAD_READ_BYTES = 4096
@@ -89,6 +91,7 @@ class HttpConnection:
         self._unread_bytes = 0  # Of a body with a Content-Length.
         self._arrival_count = 0  # The stream's, at the last call of `is_arriving`.
         self._is_chunked = self._expects_continue = self._is_interrupted = False
+        self._has_read_body = False
 
     async def serve_requests(self) -> None:
         """Return or raise OSError when the connection should be closed."""
@@ -108,6 +111,9 @@ class HttpConnection:
             finally:
                 if response.release_body is not None:
                     response.release_body()
+            is_shed = not is_input_clean and response.status == 503
+            if is_shed and self._stream.has_restricted_buffer():
+                return await self._close_unread()
             del request, response
             if not is_input_clean:
                 break
@@ -116,6 +122,12 @@ class HttpConnection:
         await self._discard_input()
 
     async def read_into(self, buffer: memoryview, timeout_seconds: float) -> int:
+        if not self._has_read_body:
+            self._has_read_body = True
+            self._stream.restore_receive_buffer()
+        return await self._read_body(buffer, timeout_seconds)
+
+    async def _read_body(self, buffer: memoryview, timeout_seconds: float) -> int:
         if self._is_interrupted:
             raise BodyInterruptedError
         deadline, length = self._get_time() + timeout_seconds, 0
@@ -206,7 +218,7 @@ class HttpConnection:
     async def _skip_arrived_body(self) -> None:
         """Consume what has arrived of an unused body. The response never waits for the rest."""
         if not self._expects_continue and not self._is_interrupted:
-            await self.read_into(_SKIP_BUFFER, timeout_seconds=0)
+            await self._read_body(_SKIP_BUFFER, timeout_seconds=0)
 
     async def _read_chunked(self, buffer: memoryview, deadline: float) -> int:
         decoded, framing_bytes = self._message.decoded_body, 0
@@ -228,11 +240,19 @@ class HttpConnection:
     def _send_response(
         self, response: Response, method: str, is_kept_alive: bool
     ) -> Awaitable[None]:
-        status, headers, body, _ = response
+        status, headers, body, _, is_paced = response
+        if is_paced:
+            self._stream.limit_unsent_bytes()
         head = _format_head(status, tuple(headers), len(body), is_kept_alive, int(time.time()))
         parts = [head, b"" if method == "HEAD" else body]
         timeout_seconds = _RESPONSE_TIMEOUT_SECONDS + len(body) / _MINIMUM_BYTES_PER_SECOND
         return self._stream.send_parts(parts, self._get_time() + timeout_seconds)
+
+    async def _close_unread(self) -> None:
+        """Discarding the body would cost the full link as much as accepting it."""
+        self._stream.finish_sending()
+        self._stream.idle_time = self._get_time()
+        await asyncio.sleep(_LINGER_SECONDS)
 
     async def _discard_input(self) -> None:
         """Closing a connection with unread bytes resets it, which can destroy the response."""
@@ -252,7 +272,7 @@ class HttpConnection:
 
 def format_final_response(response: Response) -> bytes:
     """Return the bytes of a response after which the connection closes."""
-    status, headers, body, _ = response
+    status, headers, body, *_ = response
     return _format_head(status, tuple(headers), len(body), False, int(time.time())) + body
 
 

@@ -82,6 +82,7 @@ class Response(NamedTuple):
     body: bytes | memoryview
     # Called once, when the body is sent or its connection has failed.
     release_body: Callable[[], None] | None = None
+    is_paced: bool = False  # `release_body` then waits until most of the body has left the kernel.
 
 
 Handler = Callable[[Request], Awaitable[Response]]

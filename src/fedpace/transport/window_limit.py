@@ -1,0 +1,73 @@
+"""How many transfers of devices one process may run at once. No I/O: time is an argument.
+
+The link stays full over a wide range of limits, so the limit need not be exact. See
+journal/transfer-window.md for the constants.
+"""
+
+import math
+from dataclasses import dataclass
+
+_MINIMUM_COUNT = 8.0
+# The limit stays above the transfers that start in this time. So it scales with the link, and no
+# false signal can throttle transfers that take less than this.
+_MINIMUM_SECONDS = 0.5
+_RATE_SECONDS = 2.0  # The time constant of the rates.
+_DECREASE_RATIO, _INCREASE_RATIO, _FAST_INCREASE_RATIO = 0.9, 1.05, 1.25  # Per update.
+# After this long without congestion, the limit grows quickly, and ends once nothing waits.
+_RECOVERY_SECONDS = 3.0
+# Slow devices load the link seconds after their start. If every slot expires, the limit changes
+# this many times more slowly.
+_MAX_SLOWDOWN = 3.0
+
+
+@dataclass(slots=True)
+class WindowUsage:
+    """What has happened since the previous update of the limit."""
+
+    start_count: int = 0
+    expiry_count: int = 0
+    max_slot_count: int = 0
+    byte_count: int = 0  # Of the transfers that started.
+    squared_byte_count: int = 0
+
+
+class WindowLimit:
+    def __init__(self) -> None:
+        self.count, self.is_recovering = math.inf, True
+        self.is_exhausted = False  # The link is congested even at the least limit.
+        self.start_rate = self._expiry_rate = self._byte_rate = self._squared_byte_rate = 0.0
+        self.slot_count = 0.0  # The recent maximum of the slots in use.
+        self._update_time = self._congestion_time = -math.inf
+
+    def update_count(
+        self, now: float, congestion: float, usage: WindowUsage, *, has_waiters: bool
+    ) -> None:
+        self._add_usage(now, usage)
+        if is_congested := congestion > 1:
+            self._congestion_time = now
+        expired_share = min(self._expiry_rate / self.start_rate, 1.0) if self.start_rate else 0.0
+        slowdown = 1 + (_MAX_SLOWDOWN - 1) * expired_share
+        self.is_recovering = now - self._congestion_time > _RECOVERY_SECONDS * slowdown
+        if is_congested:
+            count = min(self.count, 2 * self.slot_count) * _DECREASE_RATIO ** (1 / slowdown)
+            self.count = max(count, _MINIMUM_COUNT, self._compute_large_rate() * _MINIMUM_SECONDS)
+        elif has_waiters:
+            ratio = _FAST_INCREASE_RATIO if self.is_recovering else _INCREASE_RATIO
+            self.count *= ratio ** (1 / slowdown)
+        elif self.is_recovering:
+            self.count = math.inf
+        self.is_exhausted = is_congested and self.count == _MINIMUM_COUNT
+
+    def _add_usage(self, now: float, usage: WindowUsage) -> None:
+        decay = math.exp((self._update_time - now) / _RATE_SECONDS)
+        self._update_time = now
+        self.start_rate = decay * self.start_rate + usage.start_count / _RATE_SECONDS
+        self._expiry_rate = decay * self._expiry_rate + usage.expiry_count / _RATE_SECONDS
+        self._byte_rate = decay * self._byte_rate + usage.byte_count / _RATE_SECONDS
+        self._squared_byte_rate *= decay
+        self._squared_byte_rate += usage.squared_byte_count / _RATE_SECONDS
+        self.slot_count = max(decay * self.slot_count, usage.max_slot_count)
+
+    def _compute_large_rate(self) -> float:
+        """Return `start_rate`, but with small ranges among large bodies counted by their size."""
+        return self._byte_rate**2 / max(self._squared_byte_rate, 1.0)

@@ -1,0 +1,77 @@
+"""A node's link on a virtual clock. As with TCP, the transfers in progress get equal shares."""
+
+import asyncio
+import math
+from dataclasses import dataclass
+
+from fedpace.protocol.reasons import RefusedError
+from fedpace.transport.link_signal import POLL_SECONDS
+from fedpace.transport.transfer_window import TransferKind, TransferWindow
+
+BODY_BYTES = 100_000
+_STEPS_PER_POLL = 4
+
+
+@dataclass(eq=False)
+class Flow:
+    remaining_bytes: float
+    max_bytes_per_second: float
+    deadline: float
+    is_complete: asyncio.Future
+
+
+class SharedLink:
+    """`capacity` is in bodies per second. `false_congestion` is a signal without a cause."""
+
+    def __init__(self, capacity, timeout_seconds=10.0):
+        self.now, self.false_congestion = 0.0, 0.0
+        self.window = TransferWindow(lambda: self.now)
+        self.bytes_per_second, self._timeout_seconds = capacity * BODY_BYTES, timeout_seconds
+        self.flows, self.completed_labels, self.refusals, self._tasks = [], [], [], set()
+
+    def start_transfer(
+        self, label=None, kind=TransferKind.UPLOAD, byte_count=BODY_BYTES, device_rate=math.inf
+    ):
+        """The device makes one attempt. `device_rate` is its own link's bytes per second."""
+        task = asyncio.create_task(self._run_transfer(label, kind, byte_count, device_rate))
+        self._tasks.add(task)
+        task.add_done_callback(self._tasks.discard)
+
+    async def _run_transfer(self, label, kind, byte_count, device_rate):
+        deadline = self.now + self._timeout_seconds
+        try:
+            slot = await self.window.acquire_slot(kind, byte_count)
+        except RefusedError as error:
+            self.refusals.append(error)
+            return
+        future = asyncio.get_running_loop().create_future()
+        self.flows.append(Flow(byte_count, device_rate, deadline, future))
+        if await future:
+            self.completed_labels.append(label)
+        slot.release()
+
+    async def run_poll_interval(self):
+        for _ in range(_STEPS_PER_POLL):
+            for _ in range(2):
+                await asyncio.sleep(0)
+            is_full = self._transfer_bytes(POLL_SECONDS / _STEPS_PER_POLL)
+        self.window.update_limit(self.now, max(2.0 * is_full, self.false_congestion))
+
+    def _transfer_bytes(self, seconds):
+        """Return whether the link was the limit."""
+        self.now += seconds
+        free_bytes, is_full = self.bytes_per_second * seconds, False
+        demands = {
+            flow: min(flow.remaining_bytes, flow.max_bytes_per_second * seconds)
+            for flow in self.flows
+        }
+        self.flows = []
+        for index, flow in enumerate(sorted(demands, key=demands.get)):
+            byte_count = min(demands[flow], free_bytes / (len(demands) - index))
+            is_full, free_bytes = byte_count < demands[flow], free_bytes - byte_count
+            flow.remaining_bytes -= byte_count
+            if flow.remaining_bytes <= 0 or self.now > flow.deadline:
+                flow.is_complete.set_result(flow.remaining_bytes <= 0)
+            else:
+                self.flows.append(flow)
+        return is_full

@@ -1,0 +1,128 @@
+"""The limit of devices' transfers, on a simulated link."""
+
+import asyncio
+from collections import Counter
+
+import pytest
+
+from fedpace.protocol.reasons import Reason, RefusedError
+from fedpace.transport.transfer_window import TransferKind, TransferWindow
+from tests.support.shared_link import BODY_BYTES, SharedLink
+
+
+async def offer_load(link, seconds, *loads):
+    """Each load is the transfers per second, and the arguments of `start_transfer`.
+
+    Return the completions per second by label, and the most transfers at once.
+    """
+    link.completed_labels.clear()
+    max_flow_count = 0
+    for index in range(10 * seconds):
+        for rate, *arguments in loads:
+            for _ in range(int((index + 1) * rate / 10) - int(index * rate / 10)):
+                link.start_transfer(*arguments)
+        await link.run_poll_interval()
+        max_flow_count = max(max_flow_count, len(link.flows))
+    counts = Counter(link.completed_labels)
+    return Counter({label: count / seconds for label, count in counts.items()}), max_flow_count
+
+
+@pytest.mark.parametrize("capacity", [4, 40, 400])
+async def test_five_times_the_capacity_leaves_the_link_full_and_its_transfers_few(capacity):
+    link = SharedLink(capacity)
+    await offer_load(link, 12, (5 * capacity,))
+    rates, max_flow_count = await offer_load(link, 10, (5 * capacity,))
+    assert rates[None] >= 0.9 * capacity
+    assert max_flow_count <= max(capacity, 10)
+
+
+async def test_slow_devices_fill_the_link_without_overloading_it():
+    link, load = SharedLink(40, 60), (200, None, TransferKind.UPLOAD, BODY_BYTES, 31_250)
+    await offer_load(link, 30, load)
+    rates, max_flow_count = await offer_load(link, 40, load)
+    assert rates[None] >= 0.8 * 40
+    assert max_flow_count <= 2 * 40 * BODY_BYTES / 31_250
+
+
+async def test_thousands_of_very_slow_devices_do_not_occupy_the_window():
+    link, fast = SharedLink(400, 600), (50, "fast")
+    slow = 100, "slow", TransferKind.UPLOAD, BODY_BYTES, 500
+    await offer_load(link, 3, slow, fast)
+    link.false_congestion = 5.0  # As from a step's totals.
+    await offer_load(link, 1, slow, fast)
+    link.false_congestion = 0.0
+    rates, max_flow_count = await offer_load(link, 16, slow, fast)
+    assert rates["fast"] >= 50
+    assert max_flow_count >= 1990
+    assert not link.refusals
+
+
+async def test_false_signal_does_not_throttle_fast_transfers():
+    link, load = SharedLink(4000), (500, None, TransferKind.UPLOAD, BODY_BYTES, 1e6)
+    link.false_congestion = 100.0
+    await offer_load(link, 4, load)
+    assert (await offer_load(link, 4, load))[0][None] >= 495
+    assert not link.refusals
+    assert link.window.compute_job_wait_seconds() == 0
+
+
+async def test_limit_ends_after_the_congestion():
+    link = SharedLink(40)
+    await offer_load(link, 5, (200,))
+    assert link.window.compute_job_wait_seconds() >= 1
+    await offer_load(link, 15)
+    assert not link.window.is_limited()
+    assert link.window.compute_job_wait_seconds() == 0
+
+
+async def test_overload_of_uploads_starves_no_other_transfer():
+    link = SharedLink(40, 60)
+    loads = [
+        (200, "upload"),
+        (4, "download", TransferKind.DOWNLOAD),
+        (0.25, "large", TransferKind.DOWNLOAD, 10 * BODY_BYTES),
+        (50, "range", TransferKind.CONTINUATION, 2048),
+    ]
+    await offer_load(link, 16, *loads)
+    rates, _ = await offer_load(link, 20, *loads)
+    for rate, label, *_ in loads[1:]:
+        assert rates[label] == pytest.approx(rate, rel=0.2)
+
+
+async def test_refusals_spread_the_retries():
+    link = SharedLink(40)
+    await offer_load(link, 20, (200,))
+    assert {error.reason for error in link.refusals} == {Reason.OVERLOADED}
+    delays = [error.minimum_retry_seconds for error in link.refusals]
+    assert delays[0] < 1
+    assert 10 < max(delays) <= 60
+    assert min(delays[-1000:]) < 5  # Some return before the queue is empty.
+
+
+async def fill_window(window):
+    window.update_limit(0.0, 2.0)
+    count = int(window.limit.count)
+    return [await window.acquire_slot(TransferKind.UPLOAD, 10**9) for _ in range(count)]
+
+
+async def test_waiter_is_refused_before_the_timeout_of_a_proxy():
+    window = TransferWindow(lambda: 0.0)
+    await fill_window(window)
+    waiter = asyncio.create_task(window.acquire_slot(TransferKind.DOWNLOAD, 1))
+    await asyncio.sleep(0)
+    window.update_limit(15.0, 2.0)
+    with pytest.raises(RefusedError, match="overloaded"):
+        await waiter
+
+
+@pytest.mark.parametrize("has_slot", [False, True])
+async def test_cancelled_waiter_passes_its_slot_on(has_slot):
+    window = TransferWindow(lambda: 0.0)
+    slots = await fill_window(window)
+    first, second = (
+        asyncio.create_task(window.acquire_slot(TransferKind.UPLOAD, 1)) for _ in range(2)
+    )
+    await asyncio.sleep(0)
+    for action in (slots[0].release, first.cancel)[:: 1 if has_slot else -1]:
+        action()
+    await asyncio.wait_for(second, 10)
