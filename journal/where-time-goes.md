@@ -146,3 +146,24 @@ Further runs:
 | 400 cycles/s | Fixed costs of small batches, in processes that queue for four cores | 336 segments/s for 399 uploads. A commit alone takes 21 ms, and workers wait 1.12 s/s for a core while they run 1.15 |
 
 Not tried: giving voters fewer devices, or the ledger's packets priority; and a job rate that follows the links.
+
+## Why 16 cores are not twice 8
+
+**The one machine that holds both the node and its load is full.** It has 32 virtual cores and nothing else runs. Each cell is the range of six runs of `throughput`, three each on `082182f4` and `eeaa7367`, alternately, with 125 cycles in progress per core. The two commits do not differ.
+
+| The node's cores | 4 | 8 | 16 |
+|---|---|---|---|
+| Cycles/s | 1,853 to 2,081 | 3,379 to 3,643 | 4,783 to 5,567 |
+| The node's CPU time per cycle, ms | 1.91 to 2.15 | 2.17 to 2.33 | 2.54 to 2.74 |
+| The generator's | 2.58 to 3.63 | 2.68 to 3.23 | 2.60 to 3.02 |
+| Busy cores of the node, and of the generator | 4, 5 | 8, 10 | 13.6, 14 |
+| The ledger process, cores | 0.4 | 0.6 | 0.8 |
+
+The ratio of 16 to 8 is 1.41 to 1.57 here. A virtual core slows down as others work: `openssl speed -multi N ecdhp256` gives 18,600 operations/s on one, 17,400 each on 8, 16,000 on 16 and 13,300 on 32. From 18 busy cores to 28, that alone costs about 11%, and the node's cycle costs 17% more. The rest is the node's idle 15%, while the generator's 16 cores are as busy as the node's. So these runs show no limit of the product. The next one is the ledger process, at 0.15 ms per cycle: about 6,600 cycles/s. Measuring it needs a separate load machine beside one of 16 cores, which was not available.
+
+## Questions for release 0.5.0
+
+Capped links on one machine show the collapse and its fix, but with 100 Mbit/s, at most five nodes and few workers. These need separate machines: 24 nodes and 16 load machines of eight cores, the smallest set that carries the job at full size.
+
+7. With 40 million known devices and the publisher killed, does a window of transfers bring 24 nodes within 1.5 times their links' limit, or does it throttle links of 100 to 500 MB/s? Release 0.4.0 and the new code alternate on the same machines, each run on a new installation, and one run is replayed.
+8. If it does not, what do the nodes wait for then?
