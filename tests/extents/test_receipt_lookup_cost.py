@@ -14,15 +14,12 @@ _SEAL_COUNT, _RECEIPTS_PER_SEAL = 8, 4000
 _MAX_BYTES_PER_LOOKUP = 2 * 1024 * RECEIPT_DTYPE.itemsize  # Two full buckets.
 
 
-class ReadAmplificationError(Exception):
-    """Distinguishes the expected failure from a wrong result of a lookup."""
-
-
 class MemoryStore:
     """One file in memory, which counts the bytes that are read."""
 
     def __init__(self, template_extent):
         self._template_extent, self._data, self.read_bytes = template_extent, bytearray(), 0
+        self.read_count = 0
 
     async def append(self, kind, buffers):
         offset, data = len(self._data), b"".join(buffers)
@@ -33,19 +30,15 @@ class MemoryStore:
 
     async def read_extent(self, extent):
         self.read_bytes += extent.length
+        self.read_count += 1
         return bytes(self._data[extent.offset : extent.offset + extent.length])
 
 
 @pytest.mark.timeout(20)
-@pytest.mark.xfail(
-    strict=True,
-    raises=ReadAmplificationError,
-    reason="a lookup reads one bucket of each seal that covers base_version, up to the match",
-)
 async def test_lookup_reads_at_most_two_buckets_if_several_seals_cover_its_base_version(
     start_maintained,
 ):
-    """This shows one cost of a lookup. Its share of the latency on a cluster was not measured."""
+    """No receipt is cached: each lookup reads its own bucket, and few others."""
     cluster = await start_maintained(1)
     template_seal = cluster.metadata.get_last_seal()
     store, seals = MemoryStore(template_seal.receipts), []
@@ -62,8 +55,5 @@ async def test_lookup_reads_at_most_two_buckets_if_several_seals_cover_its_base_
     device_indexes = range(0, _SEAL_COUNT * _RECEIPTS_PER_SEAL, 333)
     for device_index in device_indexes:
         assert (await reader.find_receipt(seals, device_index, 0))["device_index"] == device_index
-    if (bytes_per_lookup := store.read_bytes // len(device_indexes)) > _MAX_BYTES_PER_LOOKUP:
-        raise ReadAmplificationError(
-            f"bytes_per_lookup={bytes_per_lookup} exceeds {_MAX_BYTES_PER_LOOKUP}, "
-            f"for a receipt of {RECEIPT_DTYPE.itemsize} bytes"
-        )
+    assert store.read_bytes // len(device_indexes) <= _MAX_BYTES_PER_LOOKUP
+    assert 1 <= store.read_count / len(device_indexes) <= 1.5

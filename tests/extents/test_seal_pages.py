@@ -125,7 +125,7 @@ async def test_burst_of_receipt_lookups_is_bounded_and_the_newest_is_served_firs
         assert row["version"] == 1
         finished_indexes.append(index)
 
-    monkeypatch.setattr(slots, "_READ_SLOT_COUNT", 1)
+    monkeypatch.setattr("fedpace.history.seal_reader.MAX_LOOKUPS_PER_PEER", 1)
     monkeypatch.setattr(slots, "_MAX_READ_WAIT_SECONDS", 1e6)
     reader = SealReader(read_extent)
     lookups = asyncio.gather(*map(find_receipt, range(4)))

@@ -1,23 +1,19 @@
-"""Writes a seal: the records, receipts, versions and snapshot that replace a part of the log.
-
-Receipts are bucketed by device index. Each bucket has its own checksum, so a lookup reads and
-verifies about 64 KiB, from whichever node or archive has it.
-"""
+"""Writes a seal: the records, receipts, versions and snapshot that replace a part of the log."""
 
 import asyncio
 from dataclasses import dataclass
-from itertools import pairwise
 
 import msgspec
-import numpy as np
 
 from fedpace.extents.checksum import compute_checksum
 from fedpace.extents.retried_appends import ExtentAppender
 from fedpace.history.audit import list_attributions
 from fedpace.history.reader import EncodedRecords
+from fedpace.history.receipt_layout import StoredIndex, encode_receipts
 from fedpace.history.seal_spans import encode_spans
 from fedpace.history.table_blocks import StoredTables, TableCapture, capture_tables, write_tables
 from fedpace.ledger.records import (
+    FORMAT_VERSION,
     Extent,
     Member,
     Seal,
@@ -32,12 +28,8 @@ from fedpace.ledger.snapshot import encode_snapshot
 from fedpace.ledger.state import LedgerState
 from fedpace.log.ledger_log import Manifest
 
-_RECEIPTS_PER_BUCKET = 1024
 # 32 MiB. A node copies, writes and reads one block at a time.
 DEVICE_BLOCK_ROW_COUNT = 1 << 19
-
-# The offset within the receipts extent, the length and the checksum of each bucket.
-BucketIndex = list[tuple[int, int, int]]
 
 
 class Root(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -107,7 +99,7 @@ async def write_seal(
 
     The seal gets its own copy of `policy_state`, since a version's is deleted once superseded.
     """
-    receipts, index = await _write_receipts(contents.receipts, store)
+    receipts, index = await _write_receipts(contents.receipts, store, contents.format_version)
     spans = await encode_spans(contents.records)
     base_versions = contents.receipts["base_version"]
     # Before the snapshot, whose file number tells garbage collection that earlier files are closed.
@@ -127,7 +119,7 @@ async def write_seal(
         pages=await _write_pages(list(contents.earlier_seals), store),
         spans=await store.append("ledger", [spans]),
         receipts=receipts,
-        index=await store.append("ledger", [encode_value(index)]),
+        index=await store.append("ledger", [encode_value(index, contents.format_version)]),
         versions=await store.append(
             "ledger", [encode_value(contents.versions, contents.format_version)]
         ),
@@ -152,20 +144,8 @@ async def _write_pages(entries: list[SealEntry], store: ExtentAppender) -> tuple
     return tuple(pages)
 
 
-async def _write_receipts(receipts: Rows, store: ExtentAppender) -> tuple[Extent, BucketIndex]:
-    data, index = await asyncio.to_thread(_sort_into_buckets, receipts)
-    # The final byte keeps the extent non-empty.
-    return await store.append("ledger", [data, b"\0"] if len(receipts) else [b"\0"]), index
-
-
-def _sort_into_buckets(receipts: Rows) -> tuple[memoryview, BucketIndex]:
-    bucket_count = len(receipts) // _RECEIPTS_PER_BUCKET + 1
-    buckets = receipts["device_index"] % bucket_count
-    order = np.argsort(buckets, kind="stable")
-    data = receipts.take(order).view(np.uint8).data
-    offsets = np.searchsorted(buckets[order], np.arange(bucket_count + 1)) * receipts.itemsize
-    index = [
-        (start, stop - start, compute_checksum(data[start:stop]))
-        for start, stop in pairwise(offsets.tolist())
-    ]
-    return data, index
+async def _write_receipts(
+    receipts: Rows, store: ExtentAppender, format_version: int = FORMAT_VERSION
+) -> tuple[Extent, StoredIndex]:
+    buffers, index = await asyncio.to_thread(encode_receipts, receipts, format_version)
+    return await store.append("ledger", buffers), index

@@ -75,8 +75,9 @@ class ReadSlots:
     client's timeout, and the retries would sustain that.
     """
 
-    def __init__(self, description: str) -> None:
-        self._description, self._slots = description, NewestFirstSlots(_READ_SLOT_COUNT)
+    def __init__(self, description: str, slot_count: int | None = None) -> None:
+        self._description = description
+        self._slots = NewestFirstSlots(slot_count or _READ_SLOT_COUNT)
 
     @asynccontextmanager
     async def hold_slot(self) -> AsyncIterator[None]:

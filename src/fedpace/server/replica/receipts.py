@@ -29,7 +29,9 @@ async def find_update(
     if (row := updates.find_retained_row(device.device_index, base_version)) is not None:
         return row
     seals = list(state.seals)
-    return await seal_reader.find_receipt(seals, device.device_index, base_version)
+    # A device that retries has not moved on, so a retry concerns its last update.
+    number = device.last_update if base_version == device.history.base_version else -1
+    return await seal_reader.find_receipt(seals, device.device_index, base_version, number)
 
 
 def build_pending_receipt(base_version: int, digest: bytes, current_version: int) -> Receipt:
