@@ -113,7 +113,6 @@ def test_unusable_losses_are_harm_if_only_the_candidate_has_them(positions, is_h
     assert count <= 1 if is_harm else count >= 36
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the served arm has missing losses")
 def test_devices_that_never_report_a_loss_do_not_hide_the_candidates_missing_losses():
     def fail_probe(generator, probe, position):
         if generator.random() < (0.35 if position == 1.0 else 0.1):

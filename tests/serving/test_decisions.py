@@ -144,7 +144,6 @@ def test_losses_that_fail_at_random_for_either_model_do_not_hold_gains():
     assert driver.metadata.inference_version > 0
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="each trial tests its surplus alone")
 def test_random_failures_do_not_excuse_a_candidate_that_always_fails_on_a_tenth():
     class FlakyDriver(MinorityDriver):
         def compute_losses(self, validator, trial):
@@ -181,14 +180,7 @@ def test_equal_reports_count_like_nearly_equal_ones(losses):
     assert first.candidate_loss == pytest.approx(second.candidate_loss)
 
 
-_NOISY_CONSTANT = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only an exactly repeated gain is recognized"
-)
-
-
-@pytest.mark.parametrize(
-    ("ratio", "noise"), [(0.99, 0), (1.01, 0), pytest.param(1.01, 0.01, marks=_NOISY_CONSTANT)]
-)
+@pytest.mark.parametrize(("ratio", "noise"), [(0.99, 0), (0.99, 0.01), (1.01, 0), (1.01, 0.01)])
 def test_constant_false_gain_of_a_fifth_serves_no_growing_regression(ratio, noise):
     generator = random.Random(0)
     driver = MinorityDriver(lambda: (9.0 * generator.gauss(1, noise), 0.1), 5, 1.0)

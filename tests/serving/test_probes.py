@@ -108,7 +108,6 @@ def test_probe_measures_a_slope_and_leaves_training_unchanged(arm, position):
 
 
 @pytest.mark.timeout(60)
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a refused probe only counts as lost")
 def test_candidate_whose_probes_are_refused_on_a_quarter_of_the_fleet_is_withheld():
     """A node refuses an upload with a non-finite loss, so the ledger has only the job's start."""
 

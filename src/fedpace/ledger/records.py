@@ -561,7 +561,7 @@ class ValidationRequestRecord(_Record, frozen=True, tag="validation_request"):
     cohort: str = ""
 
 
-class JobRecord(_Record, frozen=True, tag="job"):
+class JobRecord(_Record, frozen=True, tag="job", omit_defaults=True):
     """A device was told to train a probe, or is new to the census. From format 4 on."""
 
     time_seconds: float
@@ -569,6 +569,8 @@ class JobRecord(_Record, frozen=True, tag="job"):
     base_version: int
     cohort: str
     can_validate: bool
+    # From format 5 on: the job has ended, and its update or loss was non-finite or too large.
+    is_refused: bool = False
 
 
 class JobBatchRecord(_Record, frozen=True, tag="jobs"):

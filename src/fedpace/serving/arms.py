@@ -18,8 +18,9 @@ from fedpace.serving.estimates import (
     estimate_slopes,
     select_plausible_losses,
 )
+from fedpace.serving.failures import FailureCount, count_true
 from fedpace.serving.sample import Response
-from fedpace.serving.state import CANDIDATE_ARM, SERVED_ARM
+from fedpace.serving.state import CANDIDATE_ARM, SERVED_ARM, FailureKind, Invitation
 
 # That quantile of the distance of two normal values is 0.55 deviations, so the ratio gives 5.
 _PAIR_OFFSETS, _CLOSE_PAIR_SHARE, _CLUSTER_DISTANCE_RATIO = (1, 2, 3, 4), 0.3, 9.0
@@ -45,10 +46,29 @@ def list_losses(responses: Sequence[Response]) -> list[ArmValue]:
     ]
 
 
-def count_unusable_losses(responses: Sequence[Response]) -> int:
-    """Return the probes whose loss is huge or missing. The ledger stores no non-finite loss."""
-    losses = list_losses(responses)
-    return len(responses) - len(losses and select_plausible_losses(losses))
+def count_probe_failures(
+    invitations: Sequence[Invitation], end_seconds: float
+) -> dict[FailureKind, FailureCount]:
+    """`invitations` are those of one arm. None before `end_seconds` may still be answered."""
+    reports = [item.observation for item in invitations if item.observation]
+    losses = [
+        ArmValue(1.0, item.training_loss, None)
+        for item in reports
+        if item.training_loss is not None
+    ]
+    huge_count = len(losses) - len(losses and select_plausible_losses(losses))
+    refused_count = sum(item.is_refused and not item.has_report for item in invitations)
+    return {
+        FailureKind.FAILED_PROBE: FailureCount(
+            refused_count + huge_count, refused_count + len(reports)
+        ),
+        FailureKind.MISSING_LOSS: FailureCount(len(reports) - len(losses), len(reports)),
+        FailureKind.LOST_PROBE: count_true(
+            not item.has_report
+            for item in invitations
+            if item.time_seconds < end_seconds and not item.is_refused
+        ),
+    }
 
 
 def estimate_arm_slopes(arms: Sequence[Sequence[Response]]) -> SlopeChange | None:

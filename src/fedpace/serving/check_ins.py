@@ -45,6 +45,14 @@ def build_job_record(
     return record if get_rules(state.metadata).should_log_job(state, record) else None
 
 
+def build_refusal_record(
+    state: LedgerState, device_id: str, base_version: int, now_seconds: float
+) -> JobRecord | None:
+    """Return the record to log, if any, for an upload that is non-finite or too large."""
+    record = JobRecord(now_seconds, device_id, base_version, "", False, is_refused=True)
+    return record if get_rules(state.metadata).should_log_job(state, record) else None
+
+
 def must_precede_update(state: LedgerState, record: JobRecord) -> bool:
     """Return whether the gate needs `record` before the job's update.
 

@@ -14,6 +14,7 @@ from fedpace.rollout import channels
 from fedpace.serving import requests
 from fedpace.serving.departures import has_group_departed, is_batch_served, needs_contacts
 from fedpace.serving.estimates import compute_quantile
+from fedpace.serving.failures import are_jobs_failing
 from fedpace.serving.formats import is_format_4
 from fedpace.serving.history import append_decision
 from fedpace.serving.loss_level import (
@@ -153,6 +154,7 @@ def _can_use_losses(metadata: Metadata) -> bool:
         and requests.has_default_policy(metadata)
         and requests.select_evidence(metadata) == Evidence.PROBES
         and not requests.needs_confirmation(metadata)
+        and not are_jobs_failing(metadata.serving)  # The level omits those jobs.
     )
 
 

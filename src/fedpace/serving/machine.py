@@ -18,9 +18,9 @@ from fedpace.ledger.rows import Rows
 from fedpace.ledger.settings import Settings
 from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.ledger.updates import RESOLUTION_DTYPE, Outcome, get_role_norms
-from fedpace.serving import budget, groups, loss_review, requests, trials, usage
+from fedpace.serving import budget, failures, groups, loss_review, requests, trials, usage
 from fedpace.serving.census import panel
-from fedpace.serving.estimates import count_failures, limit_loss
+from fedpace.serving.estimates import limit_loss
 from fedpace.serving.formats import is_format_4
 from fedpace.serving.hook import has_valid_verdict, record_evaluation
 from fedpace.serving.state import (
@@ -28,6 +28,7 @@ from fedpace.serving.state import (
     MAX_STRICTNESS,
     Candidate,
     Comparison,
+    FailureKind,
     GroupHistory,
     Invitation,
     LossLevel,
@@ -45,7 +46,6 @@ _MAX_SILENT_GAP_SHARE = 0.05
 _RETRY_RATIO = 5
 _MIN_WORK_FRACTION = 1e-6  # A smaller one can be 0 as a float32.
 _MAX_IDLE_EXPIRY_COUNT = 32
-_FAILURE_WINDOW = 256  # Reports.
 _CLASS_SLOPE_COUNT = 32  # Versions.
 
 
@@ -63,6 +63,8 @@ def apply_publication(state: LedgerState, record: PublicationRecord, rows: Rows)
         # The weights that earlier trials refused are gone.
         gate.recent_losses, gate.loss_level = [], LossLevel()
         gate.strictness = min(gate.strictness, INITIAL_STRICTNESS)
+        for history in gate.failures.values():
+            history.ratio = 1.0
     if record.is_trial_lost or gate.should_restore:
         trials.cancel_trial(metadata)
     if metadata.census.absence is not None:
@@ -156,6 +158,9 @@ def apply_job(state: LedgerState, record: JobRecord) -> bool:
     if not requests.should_log_job(state, record):
         return False
     metadata.time_seconds = max(metadata.time_seconds, record.time_seconds)
+    if record.is_refused:
+        _record_refusal(state, record)
+        return True
     _record_profile(metadata, record.device_id, record.cohort, record.can_validate)
     trial = requests.find_probed_trial(state, record)
     if trial is not None and (probe := state.versions[record.base_version].probe) is not None:
@@ -171,6 +176,14 @@ def apply_job(state: LedgerState, record: JobRecord) -> bool:
         trial.arm_counts[probe.arm] += 1
         budget.charge_updates(gate, 0, 1)
     return True
+
+
+def _record_refusal(state: LedgerState, record: JobRecord) -> None:
+    if (invitation := requests.find_unanswered_probe(state, record)) is not None:
+        invitation.is_refused = invitation.is_lost = True
+    else:
+        count = failures.FailureCount(1, 1)
+        failures.record_jobs(state.metadata.serving, FailureKind.FAILED_PROBE, count)
 
 
 def apply_request(state: LedgerState, record: ValidationRequestRecord) -> bool:
@@ -220,9 +233,6 @@ def apply_report(state: LedgerState, record: ValidationReportRecord) -> bool:
         limit_loss(record.candidate_loss),
         work_fraction=min(1.0, record.sample_count / _USUAL_SAMPLE_COUNT),
     )
-    if not is_format_4(metadata):
-        is_failure = count_failures([groups.get_loss_pair(1.0, invitation.observation)]) < 0
-        gate.failure_share += (is_failure - gate.failure_share) / _FAILURE_WINDOW
     gate.has_reports, gate.silence_seconds = True, 0.0
     gate.publication_seconds, gate.idle_expiry_count = None, 0
     groups.record_report(gate, invitation, metadata.settings.validation, now_seconds)
@@ -283,6 +293,11 @@ def _record_updates(state: LedgerState, record: PublicationRecord, rows: Rows) -
         is_charged[_record_probes(state, applied, record.probe_slopes)] = False
     budget.charge_updates(gate, int(is_counted.sum()), int(is_charged.sum()))
     reported = applied[~is_probe & np.isfinite(applied["training_loss"])]
+    if not is_format_4(state.metadata):
+        count = len(applied) - len(record.probe_slopes)
+        failures.record_jobs(gate, FailureKind.FAILED_PROBE, failures.FailureCount(0, count))
+        missing = failures.FailureCount(count - len(reported), count)
+        failures.record_jobs(gate, FailureKind.MISSING_LOSS, missing)
     reports = reported[["base_version", "delay_seconds", "training_loss"]].tolist()
     loss_review.record_reports(state.metadata, reports)
     if len(state.devices) > _MAX_USUAL_LOSS_COUNT:

@@ -9,7 +9,7 @@ import math
 from fedpace.ledger.records import DecisionReason
 from fedpace.serving import groups
 from fedpace.serving.arms import (
-    count_unusable_losses,
+    count_probe_failures,
     estimate_arm_slopes,
     estimate_rescaled_slopes,
     estimate_unlimited_slopes,
@@ -27,6 +27,7 @@ from fedpace.serving.estimates import (
     limit_loss,
     pool_changes,
 )
+from fedpace.serving.failures import FailureTest, compare_failures
 from fedpace.serving.loss_level import (
     compute_fleet_loss,
     has_data_changed,
@@ -48,6 +49,7 @@ from fedpace.serving.sample import (
     Coverage,
     Response,
     are_slow_devices_known,
+    find_first_pending_seconds,
     list_arms_without_slow_devices,
     select_sample,
     split_arms,
@@ -55,6 +57,7 @@ from fedpace.serving.sample import (
 from fedpace.serving.state import (
     CANDIDATE_ARM,
     SERVED_ARM,
+    FailureKind,
 )
 
 # Unpaired losses are noisy, so a false gain among them can hide a large regression. The second
@@ -65,7 +68,7 @@ _REFUTING_REPORT_COUNT = 48
 _RESCALED_NORMAL_VALUE = 1.0  # Of the bound on the harm that `estimate_rescaled_slopes` shows.
 # Slopes decide only if the probes are expected to have this many of the devices that hold the loss.
 _HOLDER_COUNT, _MAX_TAIL_COUNT = 32, 256
-_WORSE_FAILURE_COUNT = 6  # By chance, so many are all in one of two arms in 1 of 64 trials.
+_MAX_FAILURE_REQUEST_COUNT, _FAILURE_GROWTH_RATIO = 768, 1.5  # While failures are undecided.
 _MIN_TAIL_SHARE = 0.5  # Of the fleet's `compute_tail_ratio`.
 _MAX_PLAUSIBLE_TAIL = 2.0  # Exponentially distributed losses have a tail ratio of 1.4.
 _MAX_RECENT_LOSS_SHARE, _COLLAPSED_LOSS_SHARE = 0.5, 0.25  # Of the served loss.
@@ -137,16 +140,37 @@ class ProbeReviewer(Reviewer):
         return slopes is not None and slopes.mean.get_upper_bound(PROMISING_NORMAL_VALUE) < 0
 
     def _judge_sample(self) -> DecisionReason | None:
-        """The estimates omit unusable losses, which are harm if only the candidate has them."""
-        reason, arms = self._judge_estimates(), split_arms(self._sample.responses)
-        if reason != DecisionReason.ACCEPTED or self._is_format_4:
+        """The estimates omit failed probes, which are harm if the candidate has more of them."""
+        reason, review = self._judge_estimates(), self._review
+        if self._is_format_4:
             return reason
-        failure_count = count_unusable_losses(arms[CANDIDATE_ARM])
-        if not failure_count or count_unusable_losses(arms[SERVED_ARM]):
+        review.failures = self._compare_failures()
+        if reason != DecisionReason.ACCEPTED:
             return reason
-        if failure_count >= _WORSE_FAILURE_COUNT:
+        tests = review.failures.values()
+        if any(test.is_worse for test in tests):
             return DecisionReason.WORSE
-        return None if self._request_more(MAX_GROWTH_RATIO) else DecisionReason.NOT_BETTER
+        if any(test.is_undecided for test in tests):
+            self._max_request_count = max(self._max_request_count, _MAX_FAILURE_REQUEST_COUNT)
+        elif not any(test.is_unexplained for test in tests):
+            return reason
+        review.is_held_by_failures = True
+        # The requests that are still open may suffice.
+        if not self._sample.is_settled and not self._are_requests_overdue():
+            return None
+        return None if self._request_more(_FAILURE_GROWTH_RATIO) else DecisionReason.NOT_BETTER
+
+    def _compare_failures(self) -> dict[FailureKind, FailureTest]:
+        invitations = self._trial.invitations.values()
+        end_seconds = find_first_pending_seconds(self._trial, self._fleet, self._now_seconds)
+        served, candidate = (
+            count_probe_failures([item for item in invitations if item.arm == arm], end_seconds)
+            for arm in (SERVED_ARM, CANDIDATE_ARM)
+        )
+        return {
+            kind: compare_failures(self._gate, kind, served[kind], candidate[kind])
+            for kind in served
+        }
 
     def _judge_estimates(self) -> DecisionReason | None:
         review, arms = self._review, split_arms(self._sample.responses)

@@ -11,7 +11,7 @@ from fedpace.ledger.devices import compute_device_key
 from fedpace.ledger.records import Evidence, JobRecord
 from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.policy.registry import DEFAULT_NAMES
-from fedpace.serving import groups
+from fedpace.serving import failures, groups
 from fedpace.serving.census import coverage, panel
 from fedpace.serving.census.state import Trait
 from fedpace.serving.departures import has_check_in_drop, list_label_groups
@@ -19,6 +19,7 @@ from fedpace.serving.formats import is_format_4
 from fedpace.serving.loss_level import has_training_diverged
 from fedpace.serving.state import (
     Comparison,
+    FailureKind,
     Invitation,
     ServingGate,
     get_invitation_key,
@@ -195,12 +196,33 @@ def is_sampled(state: LedgerState, trial: Comparison, device_id: str, now_second
 
 
 def should_log_job(state: LedgerState, record: JobRecord) -> bool:
-    """Return whether the start of this job would change the state."""
+    """Return whether the start or the refusal of this job would change the state."""
     metadata = state.metadata
+    if record.is_refused:
+        return _should_log_refusal(state, record)
     return find_probed_trial(state, record) is not None or (
         is_gating(metadata)
         and _needs_profile(metadata, record.device_id, record.cohort, record.can_validate)
     )
+
+
+def _should_log_refusal(state: LedgerState, record: JobRecord) -> bool:
+    metadata, entry = state.metadata, state.find_shared_entry(record.base_version)
+    if is_format_4(metadata) or entry is None or not can_probe(metadata):
+        return False
+    if entry.probe is not None:
+        return find_unanswered_probe(state, record) is not None
+    gate = metadata.serving
+    level = failures.get_failure_level(gate, FailureKind.FAILED_PROBE)
+    return record.base_version > gate.diverged_version and level < failures.MAX_REFUSAL_LEVEL
+
+
+def find_unanswered_probe(state: LedgerState, record: JobRecord) -> Invitation | None:
+    """Return the job's invitation to the open trial, unless its upload's outcome is known."""
+    trial = state.metadata.serving.get_trial(Evidence.PROBES)
+    key = get_probe_key(record.base_version, record.device_id)
+    invitation = trial.invitations.get(key) if trial else None
+    return None if not invitation or invitation.has_report or invitation.is_refused else invitation
 
 
 def find_probed_trial(state: LedgerState, record: JobRecord) -> Comparison | None:

@@ -19,6 +19,7 @@ from fedpace.serving.estimates import (
     LossChange,
     Mean,
 )
+from fedpace.serving.failures import FailureTest
 from fedpace.serving.fleet import FleetView
 from fedpace.serving.loss_level import has_heavy_tail
 from fedpace.serving.sample import (
@@ -29,6 +30,7 @@ from fedpace.serving.state import (
     INITIAL_STRICTNESS,
     Comparison,
     Estimate,
+    FailureKind,
     HoldCause,
     ServingGate,
 )
@@ -79,6 +81,8 @@ class Review:
     change_variance: float | None = None
     is_level_outdated: bool = False  # Concurrent losses have overruled `LossLevel.lowest`.
     change_ratio: float = 0.0  # Of an acceptance: its change of `ServingGate.loss_excess`.
+    failures: dict[FailureKind, FailureTest] = field(default_factory=dict)
+    is_held_by_failures: bool = False  # The estimates alone would accept the candidate.
     # What an open trial needs.
     wait_cause: HoldCause = HoldCause.AWAITING_REPORTS
     request_limit: int = 0
@@ -164,7 +168,8 @@ class Reviewer(abc.ABC):
             2 * (gate.new_device_seconds - trial.start_time_seconds) <= self._duration_seconds
         )
         # Each trial would otherwise be a chance to omit the device that has shown the harm.
-        share = 1.0 if gate.has_found_harm and not is_format_4 else _ASKED_SHARE
+        is_doubted = gate.has_found_harm or any(item.ratio != 1 for item in gate.failures.values())
+        share = 1.0 if is_doubted and not is_format_4 else _ASKED_SHARE
         least_count = max(_QUORUM_COUNT, share * fleet.validator_count)
         if trial.is_confirmation:  # Probes have covered the fleet.
             unsampled_count = _UNSAMPLED_COUNT * fleet.sampling_ratio * (fleet.sampling_ratio > 1)

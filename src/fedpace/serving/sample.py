@@ -159,6 +159,12 @@ def list_arms_without_slow_devices(
     return [arm for arm, count in enumerate(counts) if count < _MIN_LONG_DELAY_COUNT]
 
 
+def find_first_pending_seconds(trial: Comparison, fleet: FleetView, now_seconds: float) -> float:
+    """Return the time of the first request that may still be answered, or else infinity."""
+    pending = (item for item in trial.invitations.values() if _is_pending(item, fleet, now_seconds))
+    return min((item.time_seconds for item in pending), default=math.inf)
+
+
 def are_slow_devices_known(gate: ServingGate, fleet: FleetView) -> bool:
     return fleet.unknown_share <= _MAX_UNKNOWN_SHARE + gate.lost_share
 

@@ -129,6 +129,7 @@ class Invitation(StoredState, array_like=True):
     observation: Observation | None = None
     is_lost: bool = False
     usual_delay_seconds: float = 0.0  # Of the device's earlier updates, if it has any.
+    is_refused: bool = False  # The probe's update or loss was non-finite or too large.
 
     @property
     def has_report(self) -> bool:
@@ -208,6 +209,21 @@ class LossLevel(StoredState):
     later_loss_count: int = 0  # Of its losses on the served version and later ones.
 
 
+class FailureKind(enum.StrEnum):
+    NON_FINITE_REPORT = "non_finite_report"
+    FAILED_PROBE = "failed_probe"  # It was refused, or its loss is huge.
+    MISSING_LOSS = "missing_loss"  # Firmware may omit a non-finite loss.
+    LOST_PROBE = "lost_probe"
+
+
+class FailureHistory(StoredState):
+    """One kind of failure across trials; see `failures.py`."""
+
+    served: tuple[float, float] = (0.0, 0.0)  # The served weights' failed and total count.
+    ratio: float = 1.0  # The likelihood ratio for a surplus, since the last acceptance.
+    level: float = 0.0  # The moving share of the ordinary jobs that fail.
+
+
 class QueuedCandidate(StoredState):
     candidate: Candidate
     loss_count: int = 0  # Of the ordinary updates on its version and later ones.
@@ -248,9 +264,9 @@ class ServingGate(GateBase):
     mean_loss: float = 0.0
     # The variance of one report's change, over the squared mean loss. None before the first trial.
     change_variance: float | None = None
-    # Gains that several devices reported alike in accepted trials; see `constant_reports.py`.
+    # The equal or outlying gains of accepted trials; see `constant_reports.py`.
     accepted_constants: list[tuple[float, float]] = []
-    failure_share: float = 0.0  # Of recent reports: those that are non-finite only when served.
+    failures: dict[FailureKind, FailureHistory] = {}
     loss_level: LossLevel = msgspec.field(default_factory=LossLevel)
     median_ratio: float = 1.0  # The rise of the median device's loss that acceptances have caused.
     groups: dict[str, GroupHistory] = {}

@@ -15,7 +15,7 @@ from fedpace.ledger.settings import ValidationSettings
 from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.rollout import channels
 from fedpace.rollout.state import Regressions
-from fedpace.serving import budget, departures, groups, loss_review, requests
+from fedpace.serving import budget, departures, failures, groups, loss_review, requests
 from fedpace.serving.constant_reports import record_constants
 from fedpace.serving.estimates import compute_quantile
 from fedpace.serving.fleet import FleetView, describe_fleet
@@ -132,6 +132,12 @@ def review_trial_if_due(state: LedgerState, evidence: Evidence) -> None:
         trial.awaited_cohorts, trial.awaited_arms = review.awaited_cohorts, review.awaited_arms
         _schedule_review(metadata, trial)
         return
+    failures.record_tests(
+        gate,
+        review.failures,
+        is_accepted=review.reason == DecisionReason.ACCEPTED,
+        is_decisive=review.is_held_by_failures,
+    )
     is_unserved = trial.candidate.version > metadata.inference_version
     is_gain = evidence == Evidence.PROBES and review.reason == DecisionReason.ACCEPTED
     # The losses have served weights since the start, and the candidate may be worse than those.
@@ -216,6 +222,7 @@ def restart_gate(metadata: Metadata, regressions: Regressions | None = None) -> 
     if regressions is None:
         gate.has_found_harm, gate.loss_excess = False, 0.0
         gate.have_validators_refused, gate.accepted_constants = False, []
+        gate.failures = {}
         for history in gate.groups.values():
             history.changes.clear()
         groups.reset_accepted_changes(gate)

@@ -10,10 +10,10 @@ from fedpace.serving.constant_reports import remove_constants
 from fedpace.serving.estimates import (
     MAX_LOSS,
     LossChange,
-    count_failures,
     estimate_paired_losses,
     pool_changes,
 )
+from fedpace.serving.failures import FailureTest, compare_failures, count_true
 from fedpace.serving.history import REASONS_WITHOUT_RESULT
 from fedpace.serving.review import (
     ABSENCE_RATIO,
@@ -28,6 +28,7 @@ from fedpace.serving.state import (
     HEAVY_CONCENTRATION,
     INITIAL_STRICTNESS,
     Estimate,
+    FailureKind,
     HoldCause,
 )
 
@@ -40,7 +41,6 @@ _MAX_REQUEST_COUNT, _MAX_FLEET_SHARE = 2048, 0.5
 # Of that limit. A smaller first sample can lack the whole tail. A larger gain outweighs it.
 _FIRST_TRIAL_SHARE, _UNTRAINED_GAIN_RATIO = 1 / 8, 0.3
 _MIN_EFFECTIVE_COUNT = 16  # Of its reports, if each counts with its share of the loss.
-_FAILURE_NORMAL_VALUE = 2.0
 _MATERIAL_RATIO = 0.05
 _CLEAR_GAIN_RATIO, _CLEAR_GAIN_TRIAL_COUNT = 0.1, 3
 # Shares of the gate's age. Waiting for the first costs little; after the second, a newer
@@ -50,19 +50,46 @@ _FREE_WAIT_RATIO, _DURATION_RATIO = 0.01, 0.1
 
 class ValidationReviewer(Reviewer):
     def _judge_sample(self) -> DecisionReason | None:
+        """The estimates omit non-finite losses, which are harm if the candidate has more."""
+        review = self._review
+        if self._is_format_4:
+            return self._judge_estimates()
+        test = review.failures[FailureKind.NON_FINITE_REPORT] = self._compare_failures()
+        has_failures = test.is_worse or test.is_unexplained
+        reason = self._judge_estimates(has_failures=has_failures)
+        if reason != DecisionReason.ACCEPTED or not test.is_undecided:
+            return reason
+        review.is_held_by_failures = True
+        if self._has_asked_all and self._sample.is_settled:
+            return DecisionReason.NOT_BETTER
+        count = REQUEST_MARGIN * len(self._sample.responses)
+        if self._request_reports(count) or self._request_more(REQUEST_MARGIN):
+            return None
+        return DecisionReason.NOT_BETTER
+
+    def _compare_failures(self) -> FailureTest:
+        """Reports beyond the sample count too, as one non-finite loss makes the mean non-finite."""
+        reports = [item.observation for item in self._trial.invitations.values()]
+        flags = [
+            (item.served_loss == MAX_LOSS, item.candidate_loss == MAX_LOSS)
+            for item in reports
+            if item is not None
+        ]
+        served, candidate = (
+            count_true(pair[index] for pair in flags if not all(pair)) for index in (0, 1)
+        )
+        test = compare_failures(self._gate, FailureKind.NON_FINITE_REPORT, served, candidate)
+        is_complete = self._fleet.sampling_ratio == 1 and len(flags) >= self._fleet.validator_count
+        is_refuted = is_complete and not any(has_failed for _, has_failed in flags)
+        return FailureTest(test.served, candidate) if is_refuted else test
+
+    def _judge_estimates(self, *, has_failures: bool = False) -> DecisionReason | None:
         review, gate, tolerance = self._review, self._gate, self._settings.max_regression_ratio
         pairs = [
             groups.get_loss_pair(item.weight, item.observation) for item in self._sample.responses
         ]
         invitations, is_format_4 = self._trial.invitations.values(), self._is_format_4
-        # Reports beyond the sample count too, since one non-finite loss makes the mean non-finite.
-        reports = [
-            groups.get_loss_pair(1.0, item.observation) for item in invitations if item.observation
-        ]
-        failure_count, kept = count_failures(reports), remove_constants(gate, pairs)
-        # Losses that fail at random for either model leave a surplus with this deviation.
-        deviation = math.sqrt(2 * gate.failure_share * len(reports))
-        has_failures = not is_format_4 and failure_count > _FAILURE_NORMAL_VALUE * deviation
+        kept = remove_constants(gate, pairs)
         if not (is_format_4 or has_failures):
             kept = [pair for pair in kept if pair.candidate < MAX_LOSS] or kept
         loss = review.loss = estimate_paired_losses(kept, gate.mean_loss, is_format_4=is_format_4)

@@ -1,6 +1,5 @@
 """Logs the gate's requests and the validation reports. `fedpace.serving` makes every decision."""
 
-import asyncio
 from collections.abc import Mapping, Sequence, Set
 from contextlib import suppress
 
@@ -19,7 +18,7 @@ from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.released.gate.state import Trial
 from fedpace.rollout import membership, stage_trials
 from fedpace.rollout.state import StageComparison
-from fedpace.runtime.tasks import start_supervised_task
+from fedpace.server.replica.deferred_jobs import DeferredJobs
 from fedpace.server.replica.replica import Replica
 from fedpace.server.stale_data.admin_state import COMMAND_DEVICE_IDS
 from fedpace.serving import check_ins
@@ -31,8 +30,6 @@ from fedpace.transport.http.messages import parse_integer, shorten_text
 _MAX_CONCURRENT_REQUESTS = 16
 # Jobs share appends. This bounds the time that every node needs to apply one.
 _MAX_CONCURRENT_JOBS = 64
-# While the census fills, up to every check-in has a job to log. They share one append per interval.
-_DEFERRAL_SECONDS, _MAX_DEFERRED_JOBS = 0.1, 128
 
 
 class ValidationReport(msgspec.Struct, frozen=True):
@@ -80,8 +77,7 @@ class ValidationService:
     def __init__(self, replica: Replica) -> None:
         self._replica = replica
         self._request_count = self._job_count = 0
-        self._deferred_jobs: dict[str, JobRecord] = {}  # By device_id.
-        self._deferral: asyncio.Task[None] | None = None
+        self._deferred_jobs = DeferredJobs(replica)
 
     def should_ask_device(
         self, device_id: str, cohort: str, features: Set[messages.Feature]
@@ -128,18 +124,8 @@ class ValidationService:
         """Log `record` soon and return True, unless the device's answer must wait for it."""
         if check_ins.must_precede_update(self._replica.state, record):
             return False
-        if len(self._deferred_jobs) < _MAX_DEFERRED_JOBS:
-            self._deferred_jobs[record.device_id] = record
-        if self._deferral is None or self._deferral.done():
-            self._deferral = start_supervised_task("deferred jobs", self._log_deferred_jobs())
+        self._deferred_jobs.add_record(record)
         return True
-
-    async def _log_deferred_jobs(self) -> None:
-        while self._deferred_jobs:
-            await asyncio.sleep(_DEFERRAL_SECONDS)
-            records, self._deferred_jobs = list(self._deferred_jobs.values()), {}
-            with suppress(FedpaceError):  # The device's next job is logged instead.
-                await self._replica.commit_jobs(records)
 
     async def log_jobs(self, records: Sequence[JobRecord]) -> None:
         """Call it before the devices get their answers, so that no update precedes its record."""

@@ -24,10 +24,12 @@ from fedpace.server.ingest import calls
 from fedpace.server.ingest.calls import StoredSegment, UploadIdentity
 from fedpace.server.ingest.spool import Spool
 from fedpace.server.ingest.upload_request import UploadRequest
+from fedpace.server.replica.deferred_jobs import DeferredJobs
 from fedpace.server.replica.delegation import DISTANT_SECONDS
 from fedpace.server.replica.receipts import build_pending_receipt, build_receipt, find_update
 from fedpace.server.replica.replica import Replica
 from fedpace.server.stale_data.guard import StaleDataGuard
+from fedpace.serving.check_ins import build_refusal_record
 from fedpace.transport.channel import Channel
 
 # Twice the largest seal_bytes. A full etcd would refuse even the seal record that could free it.
@@ -48,7 +50,7 @@ class Admission:
     ) -> None:
         self._replica, self._store, self._seal_reader = replica, store, seal_reader
         self._spool, self._activity = spool, activity
-        self._stale_data_guard = stale_data_guard
+        self._stale_data_guard, self._refused_jobs = stale_data_guard, DeferredJobs(replica)
         self._rate_limiter, self._limits = rate_limiter, limits
 
     def add_handlers(self, channel: Channel) -> None:
@@ -136,6 +138,10 @@ class Admission:
         if HTTP_STATUS[refusal[2]] not in RETRYABLE_STATUSES:
             self._activity.failed_jobs.record_job(refusal[0])  # Another node may have offered it.
             self._activity.failed_jobs.record_failure(replica.state.metadata, refusal[0], now)
+        if refusal[2] in (Reason.NON_FINITE, Reason.NORM_TOO_LARGE) and (
+            record := build_refusal_record(replica.state, refusal[0], refusal[1], now)
+        ):
+            self._refused_jobs.add_record(record)
         self._activity.record_refusal(
             RecentRefusal(now, replica.node_name, *refusal), now - entry.time_seconds
         )

@@ -38,7 +38,7 @@ from fedpace.rollout.promotion import build_due_record
 from fedpace.rollout.state import StageComparison
 from fedpace.serving.census.check_in_rate import compute_interval_seconds
 from fedpace.serving.census.sketch import compute_sketch
-from fedpace.serving.check_ins import build_job_record, should_ask_device
+from fedpace.serving.check_ins import build_job_record, build_refusal_record, should_ask_device
 from fedpace.serving.state import Comparison
 from fedpace.simulation.tasks.interface import TrainingJob
 from fedpace.simulation.virtual.trainer import HEADER_COLUMNS, Trainer
@@ -82,6 +82,7 @@ class VirtualCoordinator:
         self.channel_events: list[tuple[float, str]] = []
         self.first_step_error: str | None = None
         self._trainer = trainer
+        self._pending_device_ids: list[str] = []  # Of the pending updates, in their order.
         self._append_record(records.StartRecord(_NODE))
         self._incarnation = self.state.metadata.incarnations[_NODE]
 
@@ -190,6 +191,7 @@ class VirtualCoordinator:
             self.state.gate.stale_count += base_version < self.state.minimum_base_version
             return False
         self._trainer.add_job(job)
+        self._pending_device_ids.append(device_id)
         return True
 
     def publish_version(
@@ -244,8 +246,14 @@ class VirtualCoordinator:
         rows = updates.get_range(updates.first_pending_number, updates.next_number)
         for name, column in zip(HEADER_COLUMNS, self._trainer.finish_jobs().T, strict=True):
             rows[name] = column
+        is_bounded = rows["norm"] <= self.state.settings.max_update_norm
+        device_ids, self._pending_device_ids = self._pending_device_ids, []
+        for index in np.flatnonzero(~is_bounded).tolist():  # A node refuses these uploads.
+            job = device_ids[index], int(rows["base_version"][index])
+            if record := build_refusal_record(self.state, *job, self.state.time_seconds):
+                self._append_record(record)
         selection = select_updates(self.state, now_seconds)
-        is_valid = (rows["norm"] <= selection.settings.max_update_norm) & (rows["sample_count"] > 0)
+        is_valid = is_bounded & (rows["sample_count"] > 0)
         if is_valid.all():
             return selection
         outcomes = np.where(is_valid, selection.outcomes, Outcome.STEP_FAILED).astype(np.uint8)

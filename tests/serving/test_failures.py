@@ -1,0 +1,113 @@
+"""Candidates that fail on a part of the fleet, and fleets whose jobs or reports fail at random."""
+
+import math
+
+import numpy as np
+import pytest
+
+from fedpace.ledger.snapshot import encode_snapshot
+from fedpace.serving.check_ins import build_refusal_record
+from fedpace.serving.failures import MAX_REFUSAL_LEVEL
+from tests.support.core import MemoryCoordinator
+from tests.support.failing_fleet import FailingFleet
+from tests.support.raw_device import RawDevice, create_payload, get_admin_json
+from tests.support.validation import GateDriver, create_validators, replay_log
+from tests.support.waiting import wait_until
+
+HOUR = 3600
+OUTCOMES = ["refused", "no_loss", "lost"]
+
+
+@pytest.mark.parametrize(
+    ("outcome", "harmed_share", "options"),
+    [
+        ("refused", 0.1, {}),
+        ("refused", 0.25, {"limit": 0.9}),
+        ("refused", 0.25, {"random_share": 0.05}),
+        ("no_loss", 0.25, {"silent_share": 0.2}),
+        ("lost", 0.25, {}),
+    ],
+)
+def test_probes_withhold_weights_that_fail_on_a_minority(outcome, harmed_share, options):
+    fleet = FailingFleet(outcome, harmed_share, **options)
+    fleet.run_until(HOUR)
+    assert fleet.read_checkpoint().inference.mean() > fleet.limit >= fleet.get_served_mean()
+
+
+@pytest.mark.parametrize("outcome", OUTCOMES)
+def test_probes_serve_gains_although_jobs_fail_at_random(outcome):
+    fleet = FailingFleet(outcome, 0.0, random_share=0.05, silent_share=0.2)
+    fleet.run_until(HOUR)
+    assert fleet.get_served_mean() > 0.9
+
+
+def test_refusals_are_replayed():
+    fleet = FailingFleet("refused", 0.25, limit=0.1)
+    fleet.run_until(900)
+    assert any(getattr(record, "is_refused", False) for record in fleet.log)
+    state, _ = replay_log(fleet, fleet.log)
+    assert encode_snapshot(state)[0] == encode_snapshot(fleet.state)[0]
+
+
+def test_refusals_of_ordinary_jobs_add_a_bounded_number_of_records():
+    fleet, record_count = FailingFleet("refused", 0.0), 0
+    while record := build_refusal_record(fleet.state, "meter-0", 0, 1.0):
+        assert fleet.apply_record(record)
+        assert (record_count := record_count + 1) < 100
+    assert fleet.state.gate.failures["failed_probe"].level >= MAX_REFUSAL_LEVEL
+
+
+def test_format_4_logs_no_refusal():
+    settings = FailingFleet("refused", 0.0).state.settings
+    state = MemoryCoordinator(settings, format_version=4).state
+    assert build_refusal_record(state, "meter-0", 0, 1.0) is None
+
+
+def test_node_tells_the_gate_of_a_non_finite_upload(start_cluster):
+    connection = start_cluster(settings=["validation.probes=on"]).connection
+    device = RawDevice(connection)
+    assert device.upload_payload(device.check_in(), create_payload(np.nan)).status == 422
+    wait_until(lambda: get_admin_json(connection, "metadata")["serving"]["failures"])
+
+
+class FlakyDriver(GateDriver):
+    """Each version gains 5%. A loss is NaN if `has_failed(index, version)`, and else at random."""
+
+    def __init__(self, device_count, random_share, has_failed, seed=0):
+        super().__init__(create_validators(device_count), lambda _, n: 0.95**n, seed=seed)
+        self._random_share, self._has_failed = random_share, has_failed
+        self.check_in(self.validators[0])
+        self.run_fleet(2 * HOUR, check_in_seconds=5, version_seconds=240)
+
+    def compute_losses(self, validator, trial):
+        index = int(validator.device_id.split("-")[1])
+        versions = trial.served_version, trial.candidate.version
+        return [
+            math.nan
+            if self._has_failed(index, version) or self._generator.random() < self._random_share
+            else loss
+            for version, loss in zip(
+                versions, super().compute_losses(validator, trial), strict=True
+            )
+        ]
+
+
+@pytest.mark.parametrize("random_share", [0.02, 0.1])
+@pytest.mark.parametrize("device_count", [10, 500])
+def test_random_failures_excuse_no_failure_on_a_tenth_of_the_validators(device_count, random_share):
+    for seed in range(3):
+        driver = FlakyDriver(device_count, random_share, lambda i, n: n and not i % 10, seed)
+        assert driver.served_versions == [0]
+
+
+@pytest.mark.parametrize("device_count", [5, 40, 500])
+def test_repaired_candidate_is_served_despite_random_failures(device_count):
+    driver = FlakyDriver(device_count, 0.02, lambda index, n: 0 < n < 10 and not index % 5)
+    assert driver.served_versions[1] >= 10 and driver.served_versions[-1] >= 20
+
+
+def test_failures_that_a_version_has_repaired_excuse_no_later_ones():
+    def has_failed(index, version):
+        return not index % 3 if version == 0 else version > 5 and not index % 4
+
+    assert 0 < FlakyDriver(500, 0.0, has_failed).served_versions[-1] <= 5
