@@ -67,7 +67,7 @@ def test_node_tells_the_gate_of_a_non_finite_upload(start_cluster):
     connection = start_cluster(settings=["validation.probes=on"]).connection
     device = RawDevice(connection)
     assert device.upload_payload(device.check_in(), create_payload(np.nan)).status == 422
-    wait_until(lambda: get_admin_json(connection, "metadata")["serving"]["failures"])
+    wait_until(lambda: get_admin_json(connection, "metadata?format=5")["serving"].get("failures"))
 
 
 class FlakyDriver(GateDriver):
