@@ -18,6 +18,7 @@ from benchmarks import (
     remote,
     restart,
     rooflines,
+    sealed_receipts,
     throughput,
     verification,
 )
@@ -37,6 +38,7 @@ _COMMANDS: dict[str, Callable[..., None]] = {
     "verify": verification.measure_verification,
     "seals": history.measure_seals,
     "repair": history.measure_repair,
+    "receipts": sealed_receipts.measure_receipts,
     "rooflines": rooflines.measure_rooflines,
     "network": rooflines.measure_network,
     "relay": relay.serve_relay,
