@@ -72,26 +72,37 @@ class Cycles:
         active_indexes: set[int] = set()
 
         async def run_cycle(start_seconds: float) -> None:
-            """Check in with one device after another until one is told to train."""
+            """Check in with one device after another until one is told to train.
+
+            One `wait` may concern only that device. After a second one the node is full, so the
+            cycle waits as it is told, and then chooses a node again.
+            """
             device = Device(0, "", "", session.choose_node())
             device.connections = [] if self.reconnects else None
             if self.resumes_session:
                 session.enable_resumption(device)
             if self.rate is None:  # Or all cycles would collect at the slowest machine.
                 session.balance_device(device)
-            is_finished = False
-            while not is_finished:
+            for attempt_count in itertools.count(1):
                 index = next(index for index in indexes if index not in active_indexes)
                 active_indexes.add(index)
                 session.change_identity(device, index)
                 try:
-                    is_finished = await self._run_job(session, device, payloads)
+                    wait_seconds = await self._run_job(session, device, payloads)
                 except AttemptFailedError as error:
                     session.result.add_count(f"failed_with_{error}_count")
                     session.record_latency("refusal", start_seconds)
                     return
                 finally:
                     active_indexes.remove(index)
+                if wait_seconds is None:
+                    break
+                if attempt_count % 2 == 0:
+                    device.close_connections()
+                    if session.get_time() + wait_seconds > self.duration_seconds:
+                        return await asyncio.sleep(self.duration_seconds - session.get_time())
+                    await asyncio.sleep(wait_seconds)
+                    device.node_index = session.choose_node()
             session.record_latency("cycle", start_seconds)
             device.close_connections()
 
@@ -113,14 +124,14 @@ class Cycles:
 
     async def _run_job(
         self, session: LoadSession, device: Device, payloads: Iterator[Payload]
-    ) -> bool:
-        """Return False if the device is told to wait."""
+    ) -> float | None:
+        """Return the seconds for which the device is told to wait, or None after its job."""
         check_in = await session.check_in(device, is_compact=self.is_compact)
         if not self.uploads:
-            return True
+            return None
         if check_in.action != "train":
             session.result.add_count("wait_count")
-            return False
+            return check_in.retry_after_seconds
         await session.download_model(device, check_in)
         if self.splits_connection:
             device.close_connections()
@@ -131,7 +142,7 @@ class Cycles:
         session.record_latency("acknowledgement", upload_seconds)
         if device.resumption:
             session.result.add_count("resumed_count", device.resumption.was_resumed)
-        return True
+        return None
 
 
 @dataclass(frozen=True)
