@@ -45,11 +45,11 @@ class Holders:
         self.is_disk_working.wait()
         return self.coordinator.contents[extent]
 
-    async def call(self, member, name, body, timeout_seconds):
+    async def call_with_buffers(self, member, name, parts, timeout_seconds, progress):
         self.peer_call_count += 1
         if not self.is_peer_working:
             raise UnavailableError("the peer failed")
-        tasks, coordinator = decode_value(body, list[SegmentTask]), self.coordinator
+        tasks, coordinator = decode_value(parts[0], list[SegmentTask]), self.coordinator
         totals, unreadable = sum_segments(coordinator.schema, tasks, coordinator.contents.get)
         return encode_value(summation._Reply(totals.data.cast("B"), unreadable))
 

@@ -74,6 +74,19 @@ async def test_late_call_counts_if_its_hedge_hangs():
     assert await run_scheduler(sum_on_node, [("first", "second")]) == (1, set())
 
 
+async def test_holders_on_full_links_get_no_further_call_while_one_is_late():
+    """Each call returns the whole totals, so further ones would make every reply later still."""
+    holders = []
+
+    async def sum_on_node(holder, tasks, _):
+        holders.append(holder)
+        await asyncio.sleep(0.05)
+        return compute_result(tasks)
+
+    assert await run_scheduler(sum_on_node, list_ring_holders(5) * 4) == (2**20 - 1, set())
+    assert len(holders) == 5
+
+
 async def test_cancelled_holder_sums_the_segments_that_only_it_has():
     async def sum_on_node(holder, tasks, _):
         if holder == "first" and len(tasks) == 2:

@@ -42,6 +42,7 @@ _PARAMETER_PATTERNS = {
     "region": re.compile(r"[A-Za-z0-9_-]+"),
 }
 _TIMEOUT_SECONDS = 600.0
+_CONCURRENT_PART_COUNT = 12  # obstore's default.
 _MAX_CACHED_LISTING_COUNT = 256
 _CREDENTIAL_VARIABLES = ("AWS_ACCESS_KEY_ID", "AWS_SECRET_ACCESS_KEY")
 
@@ -91,15 +92,21 @@ class Archive:
         # Its own threads, so that a hung network file system blocks no other user of threads.
         self._threads = ThreadPoolExecutor(4, "archive")
 
-    async def write_range(self, file_name: str, start: int, data: memoryview) -> None:
-        """Store bytes of a file durably, and read them back."""
+    async def write_range(
+        self, file_name: str, start: int, data: memoryview, *, is_sequential: bool = False
+    ) -> None:
+        """Store bytes of a file durably, and read them back.
+
+        `is_sequential` uploads the parts on one connection, which takes less of a full link.
+        """
         checksum = await self._run_blocking(compute_checksum, data)
         path = f"{file_name}/{start:012d}-{start + len(data):012d}-{checksum:016x}"
         async with self._open_store() as store:
             if isinstance(store, LocalStore):
                 await self._run_blocking(_replace_file, Path(store.prefix or self.url), path, data)
             else:
-                await store.put_async(path, data)
+                part_count = 1 if is_sequential else _CONCURRENT_PART_COUNT
+                await store.put_async(path, data, max_concurrency=part_count)
             reach_failpoint("archive.after_upload")
             is_intact = await self._is_object_intact(store, path)
         if not is_intact:

@@ -51,6 +51,7 @@ class LocalDisk:
         self._write_threads = ThreadPoolExecutor(_WRITE_THREAD_COUNT, "extent-write")
         self._read_threads = ThreadPoolExecutor(8, "extent-read")
         self._queued_bytes = 0
+        self.new_payload_bytes = 0  # Without repairs.
         self._is_closed = False
         self._recent_writes: dict[tuple[str, int], int] = {}
         self._has_written = asyncio.Event()
@@ -83,6 +84,7 @@ class LocalDisk:
     def record_write(self, file_name: str, offset: int, length: int) -> None:
         """Remember that a process of this node has fsynced these blocks."""
         self._recent_writes[file_name, offset] = length
+        self.new_payload_bytes += length * has_kind(file_name, "payload")
         if len(self._recent_writes) > _MAX_RECENT_WRITE_COUNT:
             del self._recent_writes[next(iter(self._recent_writes))]
         self._has_written.set()

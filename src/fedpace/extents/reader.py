@@ -18,7 +18,7 @@ from functools import partial
 
 from fedpace.errors import CorruptionError, FedpaceError, UnavailableError
 from fedpace.extents.archive import MissingArchiveError
-from fedpace.extents.checksum import create_hasher
+from fedpace.extents.checksum import compute_checksum, create_hasher
 from fedpace.extents.copy_locations import CopyLocations
 from fedpace.extents.holder_latencies import HolderLatencies
 from fedpace.extents.local import describe_extent
@@ -31,12 +31,16 @@ from fedpace.extents.runs import (
     extract_verified_extents,
 )
 from fedpace.ledger.records import Extent
-from fedpace.transport.buffers import allocate_aligned
+from fedpace.transport.background_transfers import is_in_background
+from fedpace.transport.background_window import BackgroundWindow
+from fedpace.transport.buffers import CHUNK_BYTES, allocate_aligned
 
 HEDGE_SECONDS = 0.25
 # No request waits for a repair. On busy nodes every read takes longer than HEDGE_SECONDS, and a
 # hedge would transfer it twice and close the slower connection; see journal/bugs/slow-restore.md.
 _REPAIR_HEDGE_SECONDS = 3.0
+# Other large background reads, such as that of a starting node's state, may pause between pieces.
+_BACKGROUND_HEDGE_SECONDS = 1.0
 _MAX_READS_PER_SOURCE = 8
 # That allows 800 per second from a site 80 ms away.
 MAX_LOOKUPS_PER_PEER = 64
@@ -65,6 +69,7 @@ class _Source:
     lookup_semaphore: asyncio.Semaphore = field(
         default_factory=lambda: asyncio.Semaphore(MAX_LOOKUPS_PER_PEER)
     )
+    background_count: int = 0  # Of the background reads that wait or run.
     answer_time: float = 0.0
     demotion_end_time: float = 0.0
 
@@ -81,9 +86,11 @@ class _Attempt:
     is_lookup: bool = False
     progress_time: float = field(default_factory=time.monotonic)
     is_queued: bool = True
+    window: BackgroundWindow | None = None  # Of a background read from a peer.
+    hedge_seconds: float = HEDGE_SECONDS
 
     def get_semaphore(self) -> asyncio.Semaphore:
-        if self.is_repair:
+        if self.is_repair or self.window is not None:
             return self.source.repair_semaphore
         return self.source.lookup_semaphore if self.is_lookup else self.source.semaphore
 
@@ -92,8 +99,16 @@ class _Attempt:
             hedge_time = max(self.progress_time, self.source.answer_time) + HEDGE_SECONDS
             return min(hedge_time, self.progress_time + _MAX_LOOKUP_HEDGE_SECONDS)
         answer_time = self.source.answer_time if self.is_queued else 0.0
-        hedge_seconds = _REPAIR_HEDGE_SECONDS if self.is_repair else HEDGE_SECONDS
-        return max(self.progress_time, answer_time) + hedge_seconds
+        piece_time = self.window.completion_time if self.window else 0.0
+        return max(self.progress_time, answer_time, piece_time) + self.hedge_seconds
+
+    def count_until_done(self, task: asyncio.Task[memoryview | None]) -> None:
+        def remove_read(_: object) -> None:
+            self.source.background_count -= 1
+
+        if self.window is not None:
+            self.source.background_count += 1
+            task.add_done_callback(remove_read)
 
 
 # Reads from the node or archive of the given name, or returns None if that has no good copy.
@@ -161,9 +176,9 @@ class ExtentReader:
                             self._latencies.record_duration(attempt.name, HEDGE_SECONDS)
                     name = names.pop(0)
                     attempt = self._create_attempt(name, extent, is_repair=not includes_local)
-                    running[asyncio.create_task(self._read_source(name, read_copy, attempt))] = (
-                        attempt
-                    )
+                    task = asyncio.create_task(self._read_source(name, read_copy, attempt))
+                    running[task] = attempt
+                    attempt.count_until_done(task)
                     hedge_time = attempt.get_hedge_time()
                 done, _ = await asyncio.wait(
                     running,
@@ -194,7 +209,16 @@ class ExtentReader:
 
     def _create_attempt(self, name: str, extent: ByteRange, *, is_repair: bool) -> _Attempt:
         is_peer = name != self._locations.node_name and name not in self._locations.archives
-        is_small = is_peer and not is_repair and extent.length <= _MAX_SMALL_READ_BYTES
+        is_large, window = extent.length > _MAX_SMALL_READ_BYTES, None
+        hedge_seconds = HEDGE_SECONDS
+        if (
+            is_in_background()
+            and (member := self._locations.placement.members.get(name))
+            and is_peer
+        ):
+            window = self._locations.peers.background.get_window(member)
+            hedge_seconds = _BACKGROUND_HEDGE_SECONDS if is_large else HEDGE_SECONDS
+        is_small = is_peer and not (is_repair or is_large or window)
         return _Attempt(
             name,
             self._sources[name],
@@ -202,6 +226,22 @@ class ExtentReader:
             progress_time=time.monotonic(),
             measures_latency=is_small,
             is_lookup=is_small and has_kind(extent.file_name, "ledger"),
+            window=window,
+            hedge_seconds=_REPAIR_HEDGE_SECONDS if is_repair else hedge_seconds,
+        )
+
+    def _sort_by_load(self, extent: ByteRange, holders: Sequence[str]) -> list[str]:
+        """Spread background reads over the holders, and keep them within the failure domain."""
+        own_name, domains = self._locations.node_name, self._locations.placement.domains.by_node
+        if not has_kind(extent.file_name, "payload"):  # Every starting node reads the same blocks.
+            key = f"{own_name}/{extent.file_name}/{extent.offset}"
+            holders = sorted(holders, key=lambda name: compute_checksum(f"{key}/{name}".encode()))
+        return sorted(
+            holders,
+            key=lambda name: (
+                domains[name] != domains.get(own_name),
+                self._sources[name].background_count,
+            ),
         )
 
     def _sort_by_distance(self, holders: Sequence[str]) -> list[str]:
@@ -220,7 +260,10 @@ class ExtentReader:
         serving_urls = [
             url for url in urls if locations.archives[url].has_served_file(extent.file_name)
         ]
-        nearest_first = holders if is_repair else self._sort_by_distance(holders)
+        if is_repair or (is_in_background() and extent.length > _MAX_SMALL_READ_BYTES):
+            nearest_first = self._sort_by_load(extent, holders)
+        else:
+            nearest_first = self._sort_by_distance(holders)
         likely = [locations.node_name, *serving_urls, *nearest_first]
         likely.sort(key=lambda name: self._sources[name].demotion_end_time > now)
         absent_nodes = locations.placement.absent_nodes
@@ -273,8 +316,10 @@ class ExtentReader:
         read_range = peers.relay_range if is_relayed else peers.read_range
         member, hasher = self._locations.get_member(name), create_hasher()
         data = allocate_aligned(extent.length)
-        for start in range(0, extent.length, MAX_READ_BYTES):
-            length = min(MAX_READ_BYTES, extent.length - start)
+        # The pieces of a background read overlap, and show its progress.
+        chunk_bytes = MAX_READ_BYTES if attempt.window is None else CHUNK_BYTES
+        for start in range(0, extent.length, chunk_bytes):
+            length = min(chunk_bytes, extent.length - start)
             chunk = await read_range(member, extent, start, length)
             if len(chunk) != length:
                 return None

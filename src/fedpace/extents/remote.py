@@ -11,9 +11,12 @@ from fedpace.extents.disk import LocalDisk
 from fedpace.extents.runs import Span, StoredRanges
 from fedpace.ledger.records import Extent, Member, decode_value, encode_value
 from fedpace.model.encoding import ByteBuffer
+from fedpace.transport.background_transfers import BackgroundTransfers, is_in_background
+from fedpace.transport.buffers import allocate_aligned
 from fedpace.transport.calls import Call
 from fedpace.transport.peer_calls import send_call, serve_call
 from fedpace.transport.peers import PeerClient, PeerServer
+from fedpace.transport.progress import TransferProgress
 
 # A write's body is the blocks, the file name, and then the offset and the length of the blocks.
 # The blocks come first, so that they arrive aligned.
@@ -42,23 +45,45 @@ def compute_timeout_seconds(byte_count: int) -> float:
 
 
 class RemoteDisks:
-    """Every method raises UnavailableError unless the member answers."""
+    """Every method raises UnavailableError unless the member answers.
 
-    def __init__(self, client: PeerClient | None) -> None:
-        self._client = client
+    Under `run_in_background`, blocks travel in pieces, as the path's congestion allows.
+    """
+
+    def __init__(self, client: PeerClient | None, background: BackgroundTransfers) -> None:
+        self._client, self.background = client, background
 
     async def write_blocks(
-        self, member: Member, file_name: str, offset: int, blocks: memoryview
+        self,
+        member: Member,
+        file_name: str,
+        offset: int,
+        blocks: memoryview,
+        progress: TransferProgress,
     ) -> None:
-        trailer = file_name.encode() + _TRAILER_FORMAT.pack(offset, len(blocks))
-        await self._call_member(member, "extent.write", [blocks, trailer], len(blocks))
+        async def write_piece(start: int, end: int) -> bool:
+            trailer = file_name.encode() + _TRAILER_FORMAT.pack(offset + start, end - start)
+            parts: list[ByteBuffer] = [blocks[start:end], trailer]
+            await self._call_member(member, "extent.write", parts, end - start, progress)
+            if end - start < len(blocks):
+                progress.record_progress()
+            return True
+
+        if is_in_background():
+            await self.background.transfer_in_pieces(member, len(blocks), write_piece)
+        else:
+            await write_piece(0, len(blocks))
 
     async def read_range(
         self, member: Member, extent: Extent, start: int, length: int
     ) -> memoryview:
         """Return unverified bytes, or none if the member has no good copy."""
-        body = encode_value(_ReadRequest(extent, start, length))
-        return await self._call_member(member, "extent.read", [body], length)
+
+        def encode_request(offset: int, byte_count: int) -> bytes:
+            return encode_value(_ReadRequest(extent, start + offset, byte_count))
+
+        data = await self._read_bytes(member, "extent.read", encode_request, length)
+        return memoryview(b"") if data is None else data
 
     async def relay_range(
         self, member: Member, extent: Extent, start: int, length: int
@@ -69,8 +94,13 @@ class RemoteDisks:
 
     async def read_span(self, member: Member, span: Span) -> memoryview | None:
         """Return unverified bytes, or None if the member's file does not have the range."""
-        data = await self._call_member(member, "extent.span", [encode_value(span)], span.length)
-        return data if len(data) == span.length else None
+
+        def encode_request(offset: int, byte_count: int) -> bytes:
+            return encode_value(
+                Span(span.file_name, span.offset + offset, byte_count, span.holders)
+            )
+
+        return await self._read_bytes(member, "extent.span", encode_request, span.length)
 
     async def verify_copy(self, member: Member, extent: Extent) -> None:
         """Have the member read its copy back, after repairing it if necessary."""
@@ -94,12 +124,41 @@ class RemoteDisks:
         client, timeout_seconds = self._get_client(member), compute_timeout_seconds(extent.length)
         return await send_call(client, member, _FIND_ARCHIVED, (url, extent), timeout_seconds)
 
+    async def _read_bytes(
+        self, member: Member, name: str, encode_request: Callable[[int, int], bytes], length: int
+    ) -> memoryview | None:
+        """`encode_request` takes the offset within the `length` bytes, and a piece's length."""
+        pieces: dict[int, memoryview] = {}
+
+        async def read_piece(start: int, end: int) -> bool:
+            request = encode_request(start, end - start)
+            pieces[start] = await self._call_member(member, name, [request], end - start)
+            return len(pieces[start]) == end - start
+
+        if is_in_background() and length:
+            is_complete = await self.background.transfer_in_pieces(member, length, read_piece)
+        else:
+            is_complete = await read_piece(0, length)
+        if not is_complete:
+            return None
+        if len(pieces) == 1:
+            return pieces[0]
+        data = allocate_aligned(length)
+        for start, piece in pieces.items():
+            data[start : start + len(piece)] = piece
+        return data
+
     async def _call_member(
-        self, member: Member, name: str, parts: list[ByteBuffer], byte_count: int
+        self,
+        member: Member,
+        name: str,
+        parts: list[ByteBuffer],
+        byte_count: int,
+        progress: TransferProgress | None = None,
     ) -> memoryview:
         timeout_seconds = compute_timeout_seconds(byte_count)
         return await self._get_client(member).call_with_buffers(
-            member, name, parts, timeout_seconds
+            member, name, parts, timeout_seconds, progress or TransferProgress()
         )
 
     def _get_client(self, member: Member) -> PeerClient:

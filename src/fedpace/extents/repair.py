@@ -16,6 +16,7 @@ from fedpace.extents.reader import ExtentReader
 from fedpace.extents.runs import split_into_reads
 from fedpace.ledger.records import Extent
 from fedpace.protocol.storage_status import StorageStatus
+from fedpace.transport.background_transfers import run_in_background
 
 _logger = structlog.get_logger()
 
@@ -102,9 +103,10 @@ class Repairer:
         self._reported_extents: set[Extent] = set()  # Corrupt, and not repaired yet.
         self._suspect_extents: set[Extent] = set()  # Of the last check with untrusted checksums.
         self._hold_end_times: dict[str, float] = {}  # By file name.
+        self._fetches: dict[tuple[Extent, ...], asyncio.Future[dict[Extent, FedpaceError]]] = {}
 
     async def verify_copy(self, extent: Extent) -> None:
-        """Read the copy back, repairing it first if necessary. It is not rate-limited."""
+        """Read the copy back, repairing it first if necessary. It has no fixed rate."""
         self._hold_file(extent.file_name)
         if await self.find_damaged([extent]):
             if failures := await self._fetch_copies([extent]):
@@ -165,11 +167,27 @@ class Repairer:
         return failures
 
     async def _fetch_copies(self, run: list[Extent]) -> dict[Extent, FedpaceError]:
+        """A caller of `verify_copy` asks again after its timeout, which starts no second fetch."""
+        key = tuple(run)
+        if (earlier := self._fetches.get(key)) is not None:
+            await asyncio.wait([earlier])
+            return await self._fetch_copies(run) if earlier.cancelled() else earlier.result()
+        self._fetches[key] = asyncio.get_running_loop().create_future()
+        future = self._fetches[key]
+        try:
+            future.set_result(await self._fetch_run(run))
+            return future.result()
+        finally:
+            del self._fetches[key]
+            future.cancel()
+
+    async def _fetch_run(self, run: list[Extent]) -> dict[Extent, FedpaceError]:
         try:
             self._disk.check_space_for(run[0].file_name)
             if self._locations.node_name in self._locations.list_exempt_nodes():
                 self._disk.space.check_free_space()
-            results = await self._reader.read_run(run, includes_local=False)
+            with run_in_background():
+                results = await self._reader.read_run(run, includes_local=False)
             copies = {key: data for key, data in results.items() if isinstance(data, memoryview)}
             self._report_corruption(self._suspect_extents.intersection(copies))
             self._suspect_extents.difference_update(copies)

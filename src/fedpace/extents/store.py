@@ -14,6 +14,7 @@ import msgspec
 
 from fedpace.errors import CorruptionError, FedpaceError, UnavailableError
 from fedpace.extents.allocation import FileAllocator
+from fedpace.extents.bandwidth import MinimumRate
 from fedpace.extents.config import StorageConfig
 from fedpace.extents.copy_locations import CopyLocations
 from fedpace.extents.disk import LocalDisk
@@ -28,6 +29,7 @@ from fedpace.extents.writer import ExtentWriter
 from fedpace.ledger.records import Extent, Member
 from fedpace.model.encoding import ByteBuffer
 from fedpace.protocol.storage_status import StorageStatus
+from fedpace.transport.background_transfers import BackgroundTransfers
 from fedpace.transport.background_window import BackgroundWindow
 from fedpace.transport.peers import PeerClient, PeerServer
 
@@ -58,10 +60,10 @@ class ExtentStore:
         self.lost_file_names: set[str] = set()
         # False until a starting node has caught up, and so knows every member and archive.
         self.are_sources_known = True
-        self.locations = CopyLocations(
-            node_name, Placement(members), disk, RemoteDisks(peer_client)
-        )
-        self.background_window = BackgroundWindow()
+        self.minimum_rate = MinimumRate(lambda: disk.new_payload_bytes)
+        peers = RemoteDisks(peer_client, BackgroundTransfers(self.minimum_rate.compute_rate))
+        self.locations = CopyLocations(node_name, Placement(members), disk, peers)
+        self.background_window = BackgroundWindow()  # For exports and the archive.
         self.writer = ExtentWriter(self.locations, config)
         self._reader = ExtentReader(self.locations, self._read_copy)
         self.repair_queue = RepairQueue(disk.confirm_recent_write)
@@ -260,6 +262,7 @@ class ExtentStore:
 
     async def close(self) -> None:
         await self.writer.close()
+        await self.locations.peers.background.close()
         await self.locations.disk.close()
 
     def _read_copy(self, extent: Extent) -> memoryview | None:

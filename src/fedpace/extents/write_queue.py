@@ -6,6 +6,7 @@ import time
 from collections.abc import AsyncIterator
 
 from fedpace.errors import UnavailableError
+from fedpace.transport.background_transfers import is_in_background
 from fedpace.transport.peers import PeerStoppedError
 
 # This much memory, and this many connections, are all that a paused holder can occupy.
@@ -19,13 +20,14 @@ _RETRY_DELAY_SECONDS = 0.2
 class WriteQueue:
     def __init__(self) -> None:
         self.has_failed = False  # Whether the latest write failed.
-        self._start_times: dict[object, float] = {}  # Oldest first.
+        # Oldest first. A background write has None, since it is slow by intent.
+        self._start_times: dict[object, float | None] = {}
         self._active_bytes = 0
         self._retry_time = 0.0
         self._released = asyncio.Event()
 
     def is_failing(self) -> bool:
-        oldest_time = next(iter(self._start_times.values()), None)
+        oldest_time = next(filter(None, self._start_times.values()), None)
         is_stalled = oldest_time is not None and time.monotonic() - oldest_time > _STALL_SECONDS
         return self.has_failed or is_stalled
 
@@ -42,7 +44,7 @@ class WriteQueue:
             self._released.clear()
             await self._released.wait()
         key = object()
-        self._start_times[key] = time.monotonic()
+        self._start_times[key] = None if is_in_background() else time.monotonic()
         self._active_bytes += byte_count
         try:
             yield

@@ -26,6 +26,7 @@ from fedpace.ledger.records import Extent
 from fedpace.model.encoding import ByteBuffer
 from fedpace.runtime.failpoints import reach_failpoint
 from fedpace.transport.buffers import copy_to_blocks, split_into_chunks
+from fedpace.transport.progress import TransferProgress
 
 _PROBE_INTERVAL_SECONDS = 3.0
 _MAX_TRIED_COUNT = 5
@@ -126,10 +127,11 @@ class ExtentWriter:
             blocks = copy_to_blocks(chunk)
             hasher.update(blocks[: sum(map(len, chunk))])
             queued_holders, is_stored = set(copies), asyncio.Event()
+            progress = TransferProgress()
             tasks = {
                 holder: self._start_task(
                     self._write_copy(
-                        holder, file, offset, blocks, queued_holders, previous, is_stored
+                        holder, file, offset, blocks, queued_holders, previous, is_stored, progress
                     )
                 )
                 for holder, previous in copies.items()
@@ -141,7 +143,9 @@ class ExtentWriter:
                 local_task.add_done_callback(report_copy)
             try:
                 domains = self._locations.placement.domains
-                await _wait_for_quorum(tasks, domains, compute_timeout_seconds(len(blocks)))
+                await _wait_for_quorum(
+                    tasks, domains, compute_timeout_seconds(len(blocks)), progress
+                )
             finally:
                 if local_task and report_copy:
                     local_task.remove_done_callback(report_copy)
@@ -160,6 +164,7 @@ class ExtentWriter:
         queued_holders: set[str],
         previous: _CopyTask | None,
         is_stored: asyncio.Event,
+        progress: TransferProgress,
     ) -> FedpaceError | None:
         """`is_stored` is set once any holder has stored this chunk."""
         queue, locations = self._queues[holder], self._locations
@@ -173,7 +178,9 @@ class ExtentWriter:
                         await locations.disk.write_blocks(file.name, offset, blocks)
                     else:
                         member = locations.get_member(holder)
-                        await locations.peers.write_blocks(member, file.name, offset, blocks)
+                        await locations.peers.write_blocks(
+                            member, file.name, offset, blocks, progress
+                        )
                 except UnavailableError:
                     # A holder that keeps failing must not cost one new file per append.
                     is_only_copy = len(file.holders) == 1
@@ -232,13 +239,16 @@ def _report_copy(callback: Callable[[Extent], None], extent: Extent, task: _Copy
 
 
 async def _wait_for_quorum(
-    tasks: dict[str, _CopyTask], domains: FailureDomains, timeout_seconds: float
+    tasks: dict[str, _CopyTask],
+    domains: FailureDomains,
+    timeout_seconds: float,
+    progress: TransferProgress,
 ) -> None:
     def list_stored() -> list[str]:
         return [name for name, task in tasks.items() if task.done() and task.result() is None]
 
     with contextlib.suppress(TimeoutError):
-        async with asyncio.timeout(timeout_seconds):
+        async with progress.limit_time(timeout_seconds):
             while not domains.is_durable(stored := list_stored()):
                 pending = {name: task for name, task in tasks.items() if not task.done()}
                 if not domains.is_durable([*stored, *pending]):

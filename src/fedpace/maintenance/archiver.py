@@ -195,7 +195,12 @@ class Archiver:
                 position = extent.offset - start
                 data[position : position + extent.length] = content or await read_extent(extent)
         await self._write_owner_marker(archive, run[0].file_name)
-        await archive.write_range(run[0].file_name, start, data)
+        window = self._store.background_window
+        window.minimum_bytes_per_second = self._store.minimum_rate.compute_rate()
+        async with window.hold_slot(len(data)):
+            await archive.write_range(
+                run[0].file_name, start, data, is_sequential=window.was_congested()
+            )
         self._store.status.archived_bytes += len(data)
 
     async def _read_best_copy(self, seal: Seal, extent: Extent) -> memoryview:

@@ -21,6 +21,7 @@ from fedpace.maintenance.overdue_files import OverdueFileMonitor
 from fedpace.maintenance.pruning import Pruner
 from fedpace.maintenance.replica_checker import ReplicaChecker
 from fedpace.maintenance.surplus import SurplusCollector
+from fedpace.transport.background_transfers import run_in_background
 
 _logger = structlog.get_logger()
 
@@ -75,8 +76,9 @@ async def run_maintenance(store: ExtentStore, ledger: LedgerView) -> None:
     }
     start_time = time.monotonic()
     async with asyncio.TaskGroup() as group:
-        for name, run_step in jobs.items():
-            group.create_task(_repeat_job(name, run_step, store.status.errors, start_time))
+        with run_in_background():
+            for name, run_step in jobs.items():
+                group.create_task(_repeat_job(name, run_step, store.status.errors, start_time))
 
 
 def align_delay(delay_seconds: float, elapsed_seconds: float) -> float:

@@ -1,7 +1,7 @@
-"""Limits a process's concurrent repair and export transfers by the congestion of the node's link.
+"""Limits the bytes that background transfers have in flight on one path, by its congestion.
 
-They yield at half the congestion at which devices do, so they take what devices leave. Nothing is
-refused, and one transfer may always run for half of the time.
+They yield at half the congestion at which devices do, so they take what devices leave, but at least
+`minimum_bytes_per_second`. Nothing is refused. See journal/background-transfers.md.
 """
 
 import asyncio
@@ -11,72 +11,146 @@ from collections import deque
 from collections.abc import AsyncIterator, Callable
 from contextlib import asynccontextmanager
 from functools import partial
+from typing import NamedTuple
 
-# A limit below 1 is the share of the time in which one transfer runs.
-_MINIMUM_LIMIT, _INITIAL_LIMIT, _MAX_LIMIT = 0.5, 4.0, 64.0
-_MAX_CONGESTION = 0.5
-_DECREASE_RATIO, _INCREASE_RATIO = 0.8, 1.1
+from fedpace.transport.buffers import BLOCK_BYTES
+
+MINIMUM_PIECE_BYTES, _MAX_PIECE_BYTES = 32 << 10, 2 << 20
+# For this long after a congestion, a full window has several pieces, so that one is on the link
+# while the others turn around. Otherwise pieces are large, since each costs a call.
+_CONGESTION_MEMORY_SECONDS, _PIECE_COUNT = 30.0, 3
+# Below MINIMUM_PIECE_BYTES, the limit gives the share of the time in which one transfer runs.
+_MINIMUM_LIMIT_BYTES, _MAX_LIMIT_BYTES = 8 << 10, 32 << 20
+# After this long without a transfer, the limit starts within these bounds.
+_IDLE_SECONDS, _MINIMUM_INITIAL_BYTES, _MAX_INITIAL_BYTES = 2.0, 256 << 10, 1 << 20
+_MAX_CONGESTION, _HIGH_CONGESTION = 0.5, 2.5
+_DECREASE_RATIO, _FAST_DECREASE_RATIO = 0.85, 0.7
+# Of the bytes that have arrived, this share is added to the limit after a recent congestion.
+_INCREASE_SHARE, _RECOVERY_SECONDS = 0.15, 2.0
+# A short queue drops packets instead of delaying them. It shows as a slow piece beside this much.
+_SHORT_QUEUE_CONGESTION, _SLOW_PIECE_SECONDS = 0.1, 0.5
+_RATE_SECONDS = 1.0  # The rate is an average over about this long.
+_MAX_PAUSE_SECONDS = 5.0
 # A slot expires, so that a paused peer or a slow reader does not block the other transfers.
-_LEASE_SECONDS, _LEASE_BYTES_PER_SECOND = 1.0, 1e6
+_LEASE_SECONDS = 3.0
+
+
+class _Lease(NamedTuple):
+    byte_count: int
+    start_time: float
 
 
 class BackgroundWindow:
     """It has no limit until the first call of `update_limit`, so none on an embedded node."""
 
     def __init__(self, get_time: Callable[[], float] = time.monotonic) -> None:
-        self.limit, self._get_time = math.inf, get_time
-        # The start and expiry time of each slot in use.
-        self._leases: dict[asyncio.Future[None], tuple[float, float]] = {}
+        self.limit_bytes, self._get_time = math.inf, get_time
+        # While the rate is lower, the window does not yield to other traffic.
+        self.minimum_bytes_per_second = 0.0
+        self.completion_time = self._congestion_time = -math.inf
+        self._leases: dict[asyncio.Future[None], _Lease] = {}
         self._waiters: deque[tuple[int, asyncio.Future[None]]] = deque()
-        self._resume_time = -math.inf
+        self._resume_time = self._queue_time = self._update_time = -math.inf
+        self._completed_bytes = 0  # Since the last update.
+        self._bytes_per_second = self._piece_seconds = 0.0
+        self._was_full = False
+
+    def was_congested(self) -> bool:
+        return self._get_time() < self._congestion_time + _CONGESTION_MEMORY_SECONDS
+
+    def compute_piece_bytes(self) -> int:
+        """Return the size into which a caller should divide a transfer, in whole blocks."""
+        byte_count = int(min(self.limit_bytes, _MAX_LIMIT_BYTES))
+        if self.was_congested():
+            byte_count //= _PIECE_COUNT
+        byte_count -= byte_count % BLOCK_BYTES
+        return min(max(byte_count, MINIMUM_PIECE_BYTES), _MAX_PIECE_BYTES)
 
     @asynccontextmanager
     async def hold_slot(self, byte_count: int) -> AsyncIterator[None]:
         release_slot = await self.acquire_slot(byte_count)
         try:
             yield
-        finally:
-            release_slot()
+        except BaseException:
+            release_slot(False)
+            raise
+        release_slot(True)
 
-    async def acquire_slot(self, byte_count: int) -> Callable[[], None]:
-        """Wait in the order of arrival. Return the function that ends the transfer."""
+    async def acquire_slot(self, byte_count: int) -> Callable[[bool], None]:
+        """Wait in the order of arrival. The result takes whether the bytes have arrived."""
         future = asyncio.get_running_loop().create_future()
         self._waiters.append((byte_count, future))
         self._start_waiters()
         try:
             await future
         except BaseException:
-            self._release_slot(future)
+            self._release_slot(future, _Lease(0, 0.0), False)
             raise
-        return partial(self._release_slot, future)
+        return partial(self._release_slot, future, _Lease(byte_count, self._get_time()))
 
     def needs_signal(self) -> bool:
-        return bool(self._leases or self._waiters)
+        return bool(self._leases or self._waiters or self._completed_bytes)
 
     def update_limit(self, now: float, congestion: float) -> None:
-        if self.limit == math.inf:
-            self.limit = _INITIAL_LIMIT
-        if congestion > _MAX_CONGESTION:
-            limit = min(self.limit, max(len(self._leases), _INITIAL_LIMIT))
-            self.limit = max(limit * _DECREASE_RATIO, _MINIMUM_LIMIT)
-        elif self._waiters or self.limit < _INITIAL_LIMIT:
-            self.limit = min(self.limit * _INCREASE_RATIO, _MAX_LIMIT)
-        self._leases = {key: lease for key, lease in self._leases.items() if lease[1] > now}
+        weight = min((now - self._update_time) / _RATE_SECONDS, 1.0)
+        self._bytes_per_second *= 1 - weight
+        self._bytes_per_second += self._completed_bytes / _RATE_SECONDS
+        if self.limit_bytes == math.inf:
+            self.limit_bytes = _MINIMUM_INITIAL_BYTES
+        if not self._leases and not self._waiters and now - self.completion_time > _IDLE_SECONDS:
+            self.limit_bytes = min(
+                max(self.limit_bytes, _MINIMUM_INITIAL_BYTES), _MAX_INITIAL_BYTES
+            )
+            self._piece_seconds = 0.0
+        elif self._must_yield(now, congestion):
+            ratio = _FAST_DECREASE_RATIO if congestion > _HIGH_CONGESTION else _DECREASE_RATIO
+            self.limit_bytes = max(self.limit_bytes * ratio, _MINIMUM_LIMIT_BYTES)
+        elif self._was_full:
+            share = _INCREASE_SHARE if now < self._congestion_time + _RECOVERY_SECONDS else 1.0
+            added_bytes = share * min(self._completed_bytes, self.limit_bytes)
+            self.limit_bytes = min(self.limit_bytes + added_bytes, _MAX_LIMIT_BYTES)
+        self._update_time, self._completed_bytes, self._was_full = now, 0, False
+        self._leases = {
+            key: lease
+            for key, lease in self._leases.items()
+            if now - lease.start_time < _LEASE_SECONDS
+        }
         self._start_waiters()
 
-    def _release_slot(self, future: asyncio.Future[None]) -> None:
-        if (lease := self._leases.pop(future, None)) is not None and self.limit < 1:
-            now = self._get_time()
-            self._resume_time = now + (now - lease[0]) * (1 / self.limit - 1)
+    def _must_yield(self, now: float, congestion: float) -> bool:
+        if congestion > _SHORT_QUEUE_CONGESTION:
+            self._queue_time = now
+        is_lossy = self._piece_seconds > _SLOW_PIECE_SECONDS > now - self._queue_time
+        if is_lossy or congestion > _MAX_CONGESTION:
+            self._congestion_time = now
+            return is_lossy or self._bytes_per_second >= self.minimum_bytes_per_second
+        return False
+
+    def _release_slot(self, future: asyncio.Future[None], lease: _Lease, has_arrived: bool) -> None:
+        self._leases.pop(future, None)
+        if has_arrived:
+            now = self.completion_time = self._get_time()
+            self._completed_bytes += lease.byte_count
+            self._piece_seconds = seconds = now - lease.start_time
+            if self.limit_bytes < MINIMUM_PIECE_BYTES:
+                period_seconds = min(
+                    seconds * MINIMUM_PIECE_BYTES / self.limit_bytes,
+                    seconds + _MAX_PAUSE_SECONDS,
+                    lease.byte_count / max(self.minimum_bytes_per_second, 1.0),
+                )
+                self._resume_time = lease.start_time + period_seconds
         self._start_waiters()
 
     def _start_waiters(self) -> None:
         now = self._get_time()
-        if self.limit < 1 and now < self._resume_time:
-            return
-        while self._waiters and len(self._leases) + 1 <= max(self.limit, 1):
-            byte_count, future = self._waiters.popleft()
+        while self._waiters:
+            byte_count, future = self._waiters[0]
             if not future.done():
-                lease_seconds = _LEASE_SECONDS + byte_count / _LEASE_BYTES_PER_SECOND
-                self._leases[future] = now, now + lease_seconds
+                active_bytes = sum(lease.byte_count for lease in self._leases.values())
+                if active_bytes + byte_count > self.limit_bytes:
+                    self._was_full = True
+                    if self._leases or now < self._resume_time:
+                        return
+                self._leases[future] = _Lease(byte_count, now)
                 future.set_result(None)
+            self._waiters.popleft()

@@ -8,6 +8,7 @@ from collections.abc import Awaitable, Callable
 from fedpace.ledger.records import Member, decode_value, encode_value
 from fedpace.transport.calls import Call, RequestType, ResultType
 from fedpace.transport.peers import PeerClient, PeerServer
+from fedpace.transport.progress import TransferProgress
 
 
 def serve_call(
@@ -31,6 +32,21 @@ async def send_call(
     """After UnavailableError the handler may or may not have run."""
     body = await client.call(
         member, call.name, encode_value(request), timeout_seconds=timeout_seconds
+    )
+    result: ResultType = decode_value(body, call.result_type)
+    return result
+
+
+async def send_bulk_call(
+    client: PeerClient,
+    member: Member,
+    call: Call[RequestType, ResultType],
+    request: RequestType,
+    timeout_seconds: float,
+) -> ResultType:
+    """As `send_call`, but it continues beyond `timeout_seconds` while its bytes are moving."""
+    body = await client.call_with_buffers(
+        member, call.name, [encode_value(request)], timeout_seconds, TransferProgress()
     )
     result: ResultType = decode_value(body, call.result_type)
     return result

@@ -19,6 +19,7 @@ from fedpace.runtime.handler_errors import report_handler_error
 from fedpace.transport.openssl import prefer_aes_128
 from fedpace.transport.peer_connection import MAX_NAME_BYTES, Message, receive_message, send_message
 from fedpace.transport.peer_identity import InstallationIdentity, check_node_name
+from fedpace.transport.progress import TransferProgress
 from fedpace.transport.retransmission import lower_retransmission_timeout
 from fedpace.transport.send_monitor import SendMonitor
 from fedpace.transport.socket_stream import SocketStream
@@ -136,12 +137,20 @@ class PeerClient:
         return bytes(await self.call_with_buffers(member, name, [body], timeout_seconds))
 
     async def call_with_buffers(
-        self, member: Member, name: str, parts: Sequence[ByteBuffer], timeout_seconds: float
+        self,
+        member: Member,
+        name: str,
+        parts: Sequence[ByteBuffer],
+        timeout_seconds: float,
+        progress: TransferProgress | None = None,
     ) -> memoryview:
-        """As `call`, without copies of the body's `parts` or of the result."""
+        """As `call`, without copies of the body's `parts` or of the result.
+
+        With `progress`, the call continues beyond `timeout_seconds` until that has stalled.
+        """
         try:
-            async with asyncio.timeout(timeout_seconds):
-                reply = await self._exchange_messages(member, name, parts)
+            async with (progress.limit_time if progress else asyncio.timeout)(timeout_seconds):
+                reply = await self._exchange_messages(member, name, parts, progress)
         except OSError as error:
             if isinstance(error, ConnectionError | ssl.SSLEOFError):
                 # If the peer's machine restarted, each of these would fail one more call.
@@ -165,12 +174,19 @@ class PeerClient:
             self._close_idle_connections(member, 0.0)
 
     async def _exchange_messages(
-        self, member: Member, name: str, parts: Sequence[ByteBuffer]
+        self,
+        member: Member,
+        name: str,
+        parts: Sequence[ByteBuffer],
+        progress: TransferProgress | None,
     ) -> Message:
         connection = await self._take_connection(member)
-        byte_count = sum(map(len, parts))
+        byte_count, read_info = sum(map(len, parts)), connection.read_tcp_info
         try:
-            with self.send_monitor.measure_send(member.name, byte_count, connection.read_tcp_info):
+            with (
+                self.send_monitor.measure_send(member.name, byte_count, read_info),
+                progress.observe_connection(read_info) if progress else contextlib.nullcontext(),
+            ):
                 await send_message(connection, name, parts)
                 reply = await receive_message(connection)
         except BaseException:

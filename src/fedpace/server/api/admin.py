@@ -43,6 +43,7 @@ from fedpace.server.settings_check import (
     validate_retired_archives,
     validate_settings,
 )
+from fedpace.transport.background_transfers import run_in_background
 from fedpace.transport.http.messages import (
     Request,
     Response,
@@ -62,6 +63,8 @@ _CONTROL_RECORD_TYPE: Any = (
 )
 # An export or a verification must leave threads and disk time for the devices.
 _MAX_CONCURRENT_READS = 3
+# A read from other nodes yields to other traffic for this long, well within the client's timeout.
+_MAX_BACKGROUND_SECONDS = 20.0
 # Every common HTTP client sends one of these, but the `fedpace` command sends none.
 _COMMON_HEADERS = "user-agent", "accept", "accept-encoding"
 
@@ -198,8 +201,9 @@ class AdminApi:
         """Return each requested extent's bytes, or null where every copy is corrupt or gone."""
         await self._check_access(request)
         extents = decode_extent_list(await request.read_body(MAX_RECORD_BYTES))
-        async with self._read_slots:
-            contents = await self._services.store.read_extents(extents)
+        with run_in_background(_MAX_BACKGROUND_SECONDS):
+            async with self._read_slots:
+                contents = await self._services.store.read_extents(extents)
         return build_contents_response(contents)
 
 

@@ -27,6 +27,7 @@ from fedpace.runtime.failpoints import reach_failpoint
 from fedpace.server.publication.cancellation import run_while
 from fedpace.server.replica.heartbeats import HeartbeatMonitor
 from fedpace.server.replica.replica import Replica
+from fedpace.transport.background_transfers import run_in_background
 
 # etcd's file keeps the size of the longest interval between two seals. _MAX_VERSION_COUNT versions
 # of one update each have about this size, so a small fleet's intervals are equal at any load.
@@ -183,10 +184,11 @@ class Sealer:
         """Return False if the write was cancelled before the record."""
         replica, (incarnation, contents, policy_state, appends) = self._replica, draft
         appends.start_attempt()
-        seal = await run_while(
-            lambda: self._is_publisher() and self._is_current(draft),
-            write_seal(contents, policy_state, appends),
-        )
+        with run_in_background():
+            seal = await run_while(
+                lambda: self._is_publisher() and self._is_current(draft),
+                write_seal(contents, policy_state, appends),
+            )
         if seal is None:
             _logger.info("seal cancelled", sequence=contents.sequence)
             return False

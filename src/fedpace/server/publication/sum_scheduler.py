@@ -9,7 +9,7 @@ import math
 import statistics
 import time
 from collections import Counter, defaultdict, deque
-from collections.abc import Callable, Coroutine
+from collections.abc import Callable, Container, Coroutine
 from dataclasses import dataclass
 from typing import Any
 
@@ -31,7 +31,8 @@ _RECENT_CALL_COUNT = 9
 # The rate for those bytes: this, or a fraction of that of the step's fastest call so far.
 _MINIMUM_BYTES_PER_SECOND = 20e6
 _FASTEST_RATE_FRACTION = 0.25
-# A late call continues for this long, in case no other holder has its segments.
+# A late call continues for this long, and then while its totals arrive, in case no other holder
+# has its segments.
 _LATE_CALL_SECONDS = 4.0
 # For this long, a holder that lost to a hedge gets only segments with no other holder left to try.
 _SLOW_HOLDER_SECONDS = 30.0
@@ -116,7 +117,15 @@ class SumScheduler:
                         call.max_delay_seconds = max_delay_seconds
                 timely = (call.sequences for call in calls.values() if now < call.hedge_time)
                 waiting = [remaining[item] for item in sorted(set(remaining).difference(*timely))]
-                shares = self._assign_tasks(waiting, tried_sequences, totals.nbytes, is_large)
+                # Each call returns whole totals, so a second would only add to a full link.
+                late_holders = {
+                    call.holder
+                    for call in calls.values()
+                    if now >= min(call.hedge_time, call.start_time + call.base_seconds)
+                }
+                shares = self._assign_tasks(
+                    waiting, tried_sequences, totals.nbytes, is_large, late_holders
+                )
                 for holder, share in shares.items():
                     self._start_call(calls, holder, share, max_delay_seconds)
                 if not calls:
@@ -147,8 +156,9 @@ class SumScheduler:
         tried_sequences: dict[str, set[int]],
         totals_bytes: int,
         is_large: bool,
+        late_holders: Container[str] = (),
     ) -> dict[str, list[SegmentTask]]:
-        """Give each task to its least loaded holder that is reachable and not tried yet.
+        """Give each task to its least loaded holder that is reachable, not late and not tried.
 
         Each peer with a share returns `totals_bytes`, as much as 12 or more updates. A further peer
         therefore gets a share only once the other holders have that many bytes to sum.
@@ -161,7 +171,7 @@ class SumScheduler:
             tuple(
                 holder
                 for holder in self._list_reachable_holders(task.extent)
-                if task.sequence not in tried_sequences[holder]
+                if task.sequence not in tried_sequences[holder] and holder not in late_holders
             )
             for task in tasks
         ]

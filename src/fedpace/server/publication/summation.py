@@ -28,7 +28,7 @@ from fedpace.server.publication.sum_tree import (
 from fedpace.server.replica.heartbeats import HeartbeatMonitor
 from fedpace.server.replica.replica import Replica
 from fedpace.transport.calls import Call, RequestType, ResultType
-from fedpace.transport.peer_calls import send_call, serve_call
+from fedpace.transport.peer_calls import send_bulk_call, serve_call
 from fedpace.transport.peers import PeerClient, PeerServer
 
 
@@ -112,7 +112,7 @@ class Summation:
         member = self._replica.state.members.get(name)
         if member is None or self._peer_client is None:
             return None
-        result = send_call(self._peer_client, member, call, request, timeout_seconds)
+        result = send_bulk_call(self._peer_client, member, call, request, timeout_seconds)
         try:
             return await run_while(lambda: self._monitor.is_reachable(name), result)
         except UnavailableError:

@@ -43,6 +43,7 @@ from fedpace.server.replica.batching import (
 from fedpace.server.replica.clock import LedgerClock
 from fedpace.server.replica.delegation import Delegation
 from fedpace.server.replica.ledger_copies import LedgerCopies
+from fedpace.transport.background_transfers import run_in_background
 
 RETRY_SECONDS = 0.2
 _APPLY_TIMEOUT_SECONDS = 5.0
@@ -169,7 +170,8 @@ class Replica:
                 )
                 self._store.set_archive(root.archive_url)
                 try:
-                    self.state = await read_sealed_state(self._store.read, root.seal)
+                    with run_in_background():
+                        self.state = await read_sealed_state(self._store.read, root.seal)
                     break
                 except CorruptionError:
                     # A snapshot may be deleted once the manifest names a newer one.

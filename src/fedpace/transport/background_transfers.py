@@ -1,0 +1,125 @@
+"""Divides background transfers with peers into pieces that fit each path's BackgroundWindow.
+
+The node's own signal misses a full link at the other end, so each path in use is probed.
+"""
+
+import asyncio
+import math
+import time
+from collections.abc import Awaitable, Callable, Iterator
+from contextlib import contextmanager
+from contextvars import ContextVar
+
+from fedpace.ledger.records import Member
+from fedpace.transport.background_window import BackgroundWindow
+from fedpace.transport.link_probe import (
+    MAX_AGE_SECONDS,
+    TARGET_DELAY_SECONDS,
+    LinkProbe,
+    LinkState,
+)
+
+_POLL_SECONDS = 0.05
+_LINGER_SECONDS = 1.0  # A path is probed for this long after its last transfer.
+
+_background_end_time = ContextVar("background_end_time", default=-math.inf)
+
+
+@contextmanager
+def run_in_background(max_seconds: float = math.inf) -> Iterator[None]:
+    """Mark the transfers of this block, and of the tasks that it starts, as background ones.
+
+    Those that start after `max_seconds` are not marked.
+    """
+    token = _background_end_time.set(time.monotonic() + max_seconds)
+    try:
+        yield
+    finally:
+        _background_end_time.reset(token)
+
+
+def is_in_background() -> bool:
+    return time.monotonic() < _background_end_time.get()
+
+
+class _Path:
+    def __init__(self, member: Member) -> None:
+        self.window, self.state = BackgroundWindow(), LinkState()
+        self.probe = LinkProbe(self.state, lambda: [member])
+
+
+class BackgroundTransfers:
+    def __init__(self, get_minimum_rate: Callable[[], float]) -> None:
+        """The paths in use share the bytes per second that `get_minimum_rate` returns."""
+        self._get_minimum_rate = get_minimum_rate
+        self._paths: dict[Member, _Path] = {}
+        self._control_tasks: dict[Member, asyncio.Task[None]] = {}
+
+    def get_window(self, member: Member) -> BackgroundWindow:
+        if member not in self._paths:
+            self._paths[member] = _Path(member)
+        return self._paths[member].window
+
+    async def transfer_in_pieces(
+        self, member: Member, length: int, transfer_piece: Callable[[int, int], Awaitable[bool]]
+    ) -> bool:
+        """Call `transfer_piece` with each start and end. Stop if one raises or returns False."""
+        window, start = self.get_window(member), 0
+        tasks: set[asyncio.Task[bool]] = set()
+
+        async def run_piece(start: int, end: int, has_slot: asyncio.Event) -> bool:
+            async with window.hold_slot(end - start):
+                has_slot.set()
+                return await transfer_piece(start, end)
+
+        try:
+            while start < length or tasks:
+                if start < length:
+                    self._start_control(member)  # It also sets the first limit.
+                    end = min(start + window.compute_piece_bytes(), length)
+                    has_slot = asyncio.Event()
+                    tasks.add(asyncio.create_task(run_piece(start, end, has_slot)))
+                    start = end
+                    await has_slot.wait()  # So that concurrent transfers take turns.
+                else:
+                    await asyncio.wait(tasks, return_when=asyncio.FIRST_COMPLETED)
+                for task in [item for item in tasks if item.done()]:
+                    tasks.remove(task)
+                    if not task.result():
+                        return False
+            return True
+        finally:
+            for task in tasks:
+                if not task.cancel() and not task.cancelled():
+                    task.exception()  # Marks it as retrieved.
+
+    async def close(self) -> None:
+        tasks = list(self._control_tasks.values())
+        for task in tasks:
+            task.cancel()
+        await asyncio.gather(*tasks, return_exceptions=True)
+
+    def _start_control(self, member: Member) -> None:
+        if member not in self._control_tasks:
+            path = self._paths[member]
+            path.window.update_limit(time.monotonic(), 0.0)
+            self._control_tasks[member] = asyncio.create_task(self._control_window(member, path))
+
+    async def _control_window(self, member: Member, path: _Path) -> None:
+        window, state = path.window, path.state
+        state.demand_time = now = time.monotonic()
+        probe_task = asyncio.create_task(path.probe.run())
+        try:
+            while window.needs_signal() or now < state.demand_time + _LINGER_SECONDS:
+                await asyncio.sleep(_POLL_SECONDS)
+                now = time.monotonic()
+                if window.needs_signal():
+                    state.demand_time = now
+                is_known = now - state.update_time < MAX_AGE_SECONDS
+                minimum_rate = self._get_minimum_rate() / len(self._control_tasks)
+                window.minimum_bytes_per_second = minimum_rate
+                window.update_limit(now, is_known * state.delay_seconds / TARGET_DELAY_SECONDS)
+        finally:
+            del self._control_tasks[member]
+            probe_task.cancel()
+            await asyncio.wait([probe_task])
