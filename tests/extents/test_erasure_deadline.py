@@ -266,7 +266,7 @@ async def test_archive_that_refuses_writes_is_still_erased(start_maintained, tmp
     await cluster.wait_for_archive((await publish_at_age(cluster, 1))[1], url)
     errors = cluster.stores["node1"].status.errors
 
-    async def refuse_write(*_):
+    async def refuse_write(*_, **__):
         raise UnavailableError("the quota is exceeded")
 
     with monkeypatch.context() as patch:

@@ -153,9 +153,9 @@ async def test_archive_gets_a_shared_extent_once_and_keeps_every_seal(
 ):
     upload_counts, write_range = Counter(), Archive.write_range
 
-    async def count_upload(archive, file_name, *arguments):
+    async def count_upload(archive, file_name, *arguments, **options):
         upload_counts[file_name] += 1
-        await write_range(archive, file_name, *arguments)
+        await write_range(archive, file_name, *arguments, **options)
 
     first_seal = cluster.metadata.get_last_seal()
     await cluster.wait_for_archive(first_seal, archive_url)

@@ -1,62 +1,119 @@
-"""The limit of repair and export transfers, on a virtual clock."""
+"""The limit of background transfers, on a simulated link with a virtual clock."""
 
 import asyncio
+from collections import deque
 
-from fedpace.transport.background_window import BackgroundWindow
+import pytest
+
+from fedpace.transport.background_window import LEASE_SECONDS, BackgroundWindow
+from fedpace.transport.link_probe import TARGET_DELAY_SECONDS
+
+STEP_SECONDS, STEPS_PER_UPDATE = 0.005, 10
 
 
-class BackgroundLoad:
-    """Always has `waiter_count` transfers, of which each takes `poll_count` polls."""
+class SimulatedLink:
+    """One queue that serves `bytes_per_second`, and windows that always have a piece waiting."""
 
-    def __init__(self, waiter_count, poll_count=5):
-        self.now, self.active_count, self._poll_count = 0.0, 0, poll_count
-        self.window, self._polled = BackgroundWindow(lambda: self.now), asyncio.Event()
-        self.window.update_limit(0.0, 0.0)
-        self.tasks = [asyncio.create_task(self._repeat_transfers()) for _ in range(waiter_count)]
+    def __init__(self, bytes_per_second, round_trip_seconds=0.0, window_count=1, minimum_rate=0.0):
+        self.bytes_per_second, self._round_trip_seconds = bytes_per_second, round_trip_seconds
+        self.now = self._idle_time = 0.0
+        self.other_delay_seconds = 0.0  # What devices add to the queue.
+        self.max_signal_seconds = float("inf")  # A short queue drops the rest.
+        self._arrivals, self._delays = deque(), deque(maxlen=3)
+        self._windows = [
+            BackgroundWindow(lambda: minimum_rate, lambda: self.now) for _ in range(window_count)
+        ]
+        for window in self._windows:
+            window.update_limit(0.0, 0.0)
+        self._tasks = [asyncio.create_task(self._send_pieces(item)) for item in self._windows]
 
-    async def _repeat_transfers(self):
+    async def _send_pieces(self, window):
         while True:
-            async with self.window.hold_slot(1000):
-                self.active_count += 1
-                for _ in range(self._poll_count):
-                    await self._polled.wait()
-                self.active_count -= 1
+            byte_count = window.compute_piece_bytes()
+            release_slot = await window.acquire_slot(byte_count)
+            self._idle_time = max(self._idle_time, self.now) + byte_count / self.bytes_per_second
+            arrival_time = self._idle_time + self._round_trip_seconds + self.other_delay_seconds
+            self._arrivals.append((arrival_time, byte_count, release_slot))
 
-    async def measure_concurrency(self, congestion, poll_count=100):
-        total = 0
-        for _ in range(poll_count):
-            self.now += 0.1
-            self.window.update_limit(self.now, congestion)
-            self._polled.set()
-            self._polled.clear()
-            for _ in range(3):
-                await asyncio.sleep(0)
-            total += self.active_count
-        return total / poll_count
+    async def measure_traffic(self, seconds):
+        """Return the bytes per second, and the mean delay that the transfers cause."""
+        arrived_bytes, delay_sum, step_count = 0, 0.0, round(seconds / STEP_SECONDS)
+        for step in range(step_count):
+            await asyncio.sleep(0)
+            self.now += STEP_SECONDS
+            while self._arrivals and self._arrivals[0][0] <= self.now:
+                _, byte_count, release_slot = self._arrivals.popleft()
+                arrived_bytes += byte_count
+                release_slot(True)
+            delay_sum += (delay_seconds := max(0.0, self._idle_time - self.now))
+            if step % STEPS_PER_UPDATE == 0:
+                self._delays.append(min(delay_seconds, self.max_signal_seconds))
+                congestion = (min(self._delays) + self.other_delay_seconds) / TARGET_DELAY_SECONDS
+                for window in self._windows:
+                    window.update_limit(self.now, congestion)
+        return arrived_bytes / seconds, delay_sum / step_count
 
 
-async def test_congestion_leaves_half_a_transfer_and_an_idle_link_all():
-    load = BackgroundLoad(16)
-    await load.measure_concurrency(0.6)
-    assert 0.4 <= await load.measure_concurrency(100.0) <= 0.6
-    await load.measure_concurrency(0.4)
-    assert await load.measure_concurrency(0.4) == 16
+@pytest.mark.parametrize("window_count", [1, 6])
+@pytest.mark.parametrize(
+    ("bytes_per_second", "round_trip_seconds"), [(1e6, 0), (2.5e6, 0.08), (12e6, 0.02), (1e8, 0.08)]
+)
+async def test_transfers_use_the_link_and_keep_its_queue_short(
+    bytes_per_second, round_trip_seconds, window_count
+):
+    link = SimulatedLink(bytes_per_second, round_trip_seconds, window_count)
+    await link.measure_traffic(5)
+    rate, delay_seconds = await link.measure_traffic(10)
+    assert rate > 0.6 * bytes_per_second
+    assert delay_seconds < 0.08
+
+
+@pytest.mark.parametrize("minimum_rate", [0, 4e6])
+async def test_devices_leave_transfers_their_minimum_and_an_idle_link_all(minimum_rate):
+    link = SimulatedLink(12e6, minimum_rate=minimum_rate)
+    link.other_delay_seconds = 0.04
+    await link.measure_traffic(5)
+    rate, _ = await link.measure_traffic(10)
+    assert 0.8 * minimum_rate + 1e5 < rate < 1.3 * minimum_rate + 3e5
+    link.other_delay_seconds = 0.0
+    await link.measure_traffic(3)
+    assert (await link.measure_traffic(3))[0] > 9e6
+
+
+@pytest.mark.parametrize(
+    ("minimum_rate", "max_signal_seconds"), [(0, 0.004), (1e8, float("inf"))], ids=["loss", "rate"]
+)
+async def test_bytes_in_flight_are_bounded_without_a_usable_delay(minimum_rate, max_signal_seconds):
+    link = SimulatedLink(2.5e6, minimum_rate=minimum_rate)
+    link.max_signal_seconds = max_signal_seconds
+    await link.measure_traffic(5)
+    assert (await link.measure_traffic(10))[1] < 0.6
+
+
+def create_smallest_window():
+    window = BackgroundWindow(lambda: 0.0, lambda: 0.0)
+    window.update_limit(0.0, 0.0)
+    window.limit_bytes = 1
+    return window
 
 
 async def test_stalled_transfer_does_not_block_the_others():
-    load = BackgroundLoad(8, poll_count=10_000)
-    await load.measure_concurrency(100.0)
-    assert load.active_count == 8
+    window = create_smallest_window()
+    await window.acquire_slot(1)
+    waiter = asyncio.create_task(window.acquire_slot(10**6))
+    for now, is_started in ((LEASE_SECONDS / 2, False), (LEASE_SECONDS, True)):
+        await asyncio.sleep(0)
+        window.update_limit(now, 1.0)
+        await asyncio.sleep(0)
+        assert waiter.done() == is_started
 
 
 async def test_cancelled_waiter_returns_its_slot():
-    window = BackgroundWindow(lambda: 0.0)
-    for _ in range(20):
-        window.update_limit(0.0, 1.0)
+    window = create_smallest_window()
     release_slot = await window.acquire_slot(1)
     waiter = asyncio.create_task(window.acquire_slot(1))
     await asyncio.sleep(0)
-    release_slot()
+    release_slot(False)
     waiter.cancel()
     await asyncio.wait([waiter])
     assert not window.needs_signal()

@@ -79,12 +79,15 @@ class LocalDisk:
             file_name, len(blocks), lambda: self.files.write_blocks(file_name, offset, blocks)
         )
         reach_failpoint("extent.after_write")
+        self.count_new_blocks(file_name, len(blocks))
         self.on_write(file_name, offset, len(blocks))
+
+    def count_new_blocks(self, file_name: str, byte_count: int) -> None:
+        self.new_payload_bytes += byte_count * has_kind(file_name, "payload")
 
     def record_write(self, file_name: str, offset: int, length: int) -> None:
         """Remember that a process of this node has fsynced these blocks."""
         self._recent_writes[file_name, offset] = length
-        self.new_payload_bytes += length * has_kind(file_name, "payload")
         if len(self._recent_writes) > _MAX_RECENT_WRITE_COUNT:
             del self._recent_writes[next(iter(self._recent_writes))]
         self._has_written.set()

@@ -60,10 +60,10 @@ class ExtentStore:
         self.lost_file_names: set[str] = set()
         # False until a starting node has caught up, and so knows every member and archive.
         self.are_sources_known = True
-        self.minimum_rate = MinimumRate(lambda: disk.new_payload_bytes)
-        peers = RemoteDisks(peer_client, BackgroundTransfers(self.minimum_rate.compute_rate))
+        get_minimum_rate = MinimumRate(lambda: disk.new_payload_bytes).compute_rate
+        peers = RemoteDisks(peer_client, BackgroundTransfers(get_minimum_rate))
         self.locations = CopyLocations(node_name, Placement(members), disk, peers)
-        self.background_window = BackgroundWindow()  # For exports and the archive.
+        self.background_window = BackgroundWindow(get_minimum_rate)  # For exports and the archive.
         self.writer = ExtentWriter(self.locations, config)
         self._reader = ExtentReader(self.locations, self._read_copy)
         self.repair_queue = RepairQueue(disk.confirm_recent_write)

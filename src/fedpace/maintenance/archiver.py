@@ -196,7 +196,6 @@ class Archiver:
                 data[position : position + extent.length] = content or await read_extent(extent)
         await self._write_owner_marker(archive, run[0].file_name)
         window = self._store.background_window
-        window.minimum_bytes_per_second = self._store.minimum_rate.compute_rate()
         async with window.hold_slot(len(data)):
             await archive.write_range(
                 run[0].file_name, start, data, is_sequential=window.was_congested()

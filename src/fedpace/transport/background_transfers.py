@@ -43,8 +43,8 @@ def is_in_background() -> bool:
 
 
 class _Path:
-    def __init__(self, member: Member) -> None:
-        self.window, self.state = BackgroundWindow(), LinkState()
+    def __init__(self, member: Member, get_minimum_rate: Callable[[], float]) -> None:
+        self.window, self.state = BackgroundWindow(get_minimum_rate), LinkState()
         self.probe = LinkProbe(self.state, lambda: [member])
 
 
@@ -57,7 +57,7 @@ class BackgroundTransfers:
 
     def get_window(self, member: Member) -> BackgroundWindow:
         if member not in self._paths:
-            self._paths[member] = _Path(member)
+            self._paths[member] = _Path(member, self._compute_minimum_path_rate)
         return self._paths[member].window
 
     async def transfer_in_pieces(
@@ -99,6 +99,9 @@ class BackgroundTransfers:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
 
+    def _compute_minimum_path_rate(self) -> float:
+        return self._get_minimum_rate() / max(len(self._control_tasks), 1)
+
     def _start_control(self, member: Member) -> None:
         if member not in self._control_tasks:
             path = self._paths[member]
@@ -116,8 +119,6 @@ class BackgroundTransfers:
                 if window.needs_signal():
                     state.demand_time = now
                 is_known = now - state.update_time < MAX_AGE_SECONDS
-                minimum_rate = self._get_minimum_rate() / len(self._control_tasks)
-                window.minimum_bytes_per_second = minimum_rate
                 window.update_limit(now, is_known * state.delay_seconds / TARGET_DELAY_SECONDS)
         finally:
             del self._control_tasks[member]

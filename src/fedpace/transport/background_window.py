@@ -1,7 +1,7 @@
 """Limits the bytes that background transfers have in flight on one path, by its congestion.
 
 They yield at half the congestion at which devices do, so they take what devices leave, but at least
-`minimum_bytes_per_second`. Nothing is refused. See journal/background-transfers.md.
+a minimum rate. Nothing is refused. See journal/background-transfers.md.
 """
 
 import asyncio
@@ -32,7 +32,7 @@ _SHORT_QUEUE_CONGESTION, _SLOW_PIECE_SECONDS = 0.1, 0.5
 _RATE_SECONDS = 1.0  # The rate is an average over about this long.
 _MAX_PAUSE_SECONDS = 5.0
 # A slot expires, so that a paused peer or a slow reader does not block the other transfers.
-_LEASE_SECONDS = 3.0
+LEASE_SECONDS = 3.0
 
 
 class _Lease(NamedTuple):
@@ -43,10 +43,12 @@ class _Lease(NamedTuple):
 class BackgroundWindow:
     """It has no limit until the first call of `update_limit`, so none on an embedded node."""
 
-    def __init__(self, get_time: Callable[[], float] = time.monotonic) -> None:
+    def __init__(
+        self, get_minimum_rate: Callable[[], float], get_time: Callable[[], float] = time.monotonic
+    ) -> None:
+        """Below the bytes per second of `get_minimum_rate`, it does not yield to other traffic."""
         self.limit_bytes, self._get_time = math.inf, get_time
-        # While the rate is lower, the window does not yield to other traffic.
-        self.minimum_bytes_per_second = 0.0
+        self._get_minimum_rate = get_minimum_rate
         self.completion_time = self._congestion_time = -math.inf
         self._leases: dict[asyncio.Future[None], _Lease] = {}
         self._waiters: deque[tuple[int, asyncio.Future[None]]] = deque()
@@ -113,7 +115,7 @@ class BackgroundWindow:
         self._leases = {
             key: lease
             for key, lease in self._leases.items()
-            if now - lease.start_time < _LEASE_SECONDS
+            if now - lease.start_time < LEASE_SECONDS
         }
         self._start_waiters()
 
@@ -123,7 +125,7 @@ class BackgroundWindow:
         is_lossy = self._piece_seconds > _SLOW_PIECE_SECONDS > now - self._queue_time
         if is_lossy or congestion > _MAX_CONGESTION:
             self._congestion_time = now
-            return is_lossy or self._bytes_per_second >= self.minimum_bytes_per_second
+            return is_lossy or self._bytes_per_second >= self._get_minimum_rate()
         return False
 
     def _release_slot(self, future: asyncio.Future[None], lease: _Lease, has_arrived: bool) -> None:
@@ -136,7 +138,7 @@ class BackgroundWindow:
                 period_seconds = min(
                     seconds * MINIMUM_PIECE_BYTES / self.limit_bytes,
                     seconds + _MAX_PAUSE_SECONDS,
-                    lease.byte_count / max(self.minimum_bytes_per_second, 1.0),
+                    lease.byte_count / max(self._get_minimum_rate(), 1.0),
                 )
                 self._resume_time = lease.start_time + period_seconds
         self._start_waiters()

@@ -204,7 +204,9 @@ class AdminApi:
         with run_in_background(_MAX_BACKGROUND_SECONDS):
             async with self._read_slots:
                 contents = await self._services.store.read_extents(extents)
-        return build_contents_response(contents)
+        return build_contents_response(contents)._replace(
+            window=self._services.store.background_window
+        )
 
 
 def _get_readable_format(request: Request) -> int:

@@ -19,6 +19,7 @@ from fedpace.server.http.extent_messages import (
     decode_extent_list,
 )
 from fedpace.server.workers.forwarding import Forwarder
+from fedpace.transport.background_window import BackgroundWindow
 from fedpace.transport.http.messages import Request, Response
 
 # An export or a verification must leave threads and disk time for the devices.
@@ -40,8 +41,8 @@ class _ReceivedBody:
 
 
 class LocalExtents:
-    def __init__(self, disk: LocalDisk, forwarder: Forwarder) -> None:
-        self._disk, self._forwarder = disk, forwarder
+    def __init__(self, disk: LocalDisk, forwarder: Forwarder, window: BackgroundWindow) -> None:
+        self._disk, self._forwarder, self._window = disk, forwarder, window
         self._read_slots = asyncio.Semaphore(_MAX_CONCURRENT_READS)
 
     async def handle_request(self, request: Request) -> Response:
@@ -52,8 +53,11 @@ class LocalExtents:
         async with self._read_slots:
             contents = await self._disk.run_read(self._read_extents, extents)
         if contents is None:
-            return await self._forwarder.forward_request(replace(request, body=_ReceivedBody(body)))
-        return build_contents_response(contents)
+            request = replace(request, body=_ReceivedBody(body))
+            response = await self._forwarder.forward_request(request)
+        else:
+            response = build_contents_response(contents)
+        return response._replace(window=self._window)
 
     def _read_extents(self, extents: list[Extent]) -> list[memoryview] | None:
         """Return None unless the disk has an intact copy of each."""

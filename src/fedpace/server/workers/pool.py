@@ -209,6 +209,7 @@ class WorkerSupervisor:
         disk = self._store.locations.disk
         disk.record_write(*write)
         disk.space.written_bytes += write[2]
+        disk.count_new_blocks(write[0], write[2])
 
 
 def _stop_node(message: str) -> None:

@@ -131,7 +131,9 @@ class _Worker:
             authenticator, self._reader, ledger, node.limits, config.worker_count
         )
         self._check_ins = CheckInEndpoint(self._schema, authenticator, self._reader, ledger, window)
-        self._extents = LocalExtents(self._store.locations.disk, self._forwarder)
+        self._extents = LocalExtents(
+            self._store.locations.disk, self._forwarder, self._store.background_window
+        )
         self._responses = ResponseTracker(self._handle_request)
         self._is_open, self._reported_error_count = False, 0
         ledger.add_handler(calls.POLL_WORKER, self._build_report)

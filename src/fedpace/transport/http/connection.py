@@ -17,6 +17,7 @@ import httptools
 
 from fedpace.protocol.messages import MAX_HEADER_BYTES
 from fedpace.protocol.reasons import Reason, RefusedError
+from fedpace.transport.http.background_response import send_in_background
 from fedpace.transport.http.messages import (
     BodyInterruptedError,
     Handler,
@@ -240,13 +241,16 @@ class HttpConnection:
     def _send_response(
         self, response: Response, method: str, is_kept_alive: bool
     ) -> Awaitable[None]:
-        status, headers, body, _, is_paced = response
+        status, headers, body, _, is_paced, window = response
         if is_paced:
             self._stream.limit_unsent_bytes()
         head = _format_head(status, tuple(headers), len(body), is_kept_alive, int(time.time()))
         parts = [head, b"" if method == "HEAD" else body]
         timeout_seconds = _RESPONSE_TIMEOUT_SECONDS + len(body) / _MINIMUM_BYTES_PER_SECOND
-        return self._stream.send_parts(parts, self._get_time() + timeout_seconds)
+        deadline = self._get_time() + timeout_seconds
+        if window is not None and window.limit_bytes < math.inf and parts[1]:
+            return send_in_background(self._stream, window, head, body, deadline)
+        return self._stream.send_parts(parts, deadline)
 
     async def _close_unread(self) -> None:
         """Discarding the body would cost the full link as much as accepting it."""

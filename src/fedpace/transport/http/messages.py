@@ -10,6 +10,7 @@ import msgspec
 
 from fedpace.protocol.messages import NextAction, Refusal
 from fedpace.protocol.reasons import HTTP_STATUS, RETRYABLE_STATUSES, Reason, RefusedError
+from fedpace.transport.background_window import BackgroundWindow
 
 _Value = TypeVar("_Value")
 
@@ -83,6 +84,7 @@ class Response(NamedTuple):
     # Called once, when the body is sent or its connection has failed.
     release_body: Callable[[], None] | None = None
     is_paced: bool = False  # `release_body` then waits until most of the body has left the kernel.
+    window: BackgroundWindow | None = None  # With one, the body yields to other traffic.
 
 
 Handler = Callable[[Request], Awaitable[Response]]

@@ -1,0 +1,112 @@
+"""Background transfers travel in pieces, and a transfer that is moving outlasts its timeout."""
+
+import asyncio
+import math
+import os
+from collections import Counter
+
+import pytest
+
+from fedpace.errors import UnavailableError
+from fedpace.extents import remote
+from fedpace.transport import peer_connection, peers, progress
+from fedpace.transport.background_transfers import run_in_background
+from fedpace.transport.background_window import MINIMUM_PIECE_BYTES, BackgroundWindow
+from tests.support.extent_cluster import StartStores
+
+DATA = os.urandom(1_000_001)
+
+
+@pytest.fixture
+def calls(monkeypatch):
+    """The node, the name and the bytes of each call, on paths with the smallest pieces."""
+    calls, call_member = [], remote.RemoteDisks._call_member
+
+    async def record_call(disks, member, name, parts, byte_count, *arguments):
+        calls.append((member.name, name, byte_count))
+        return await call_member(disks, member, name, parts, byte_count, *arguments)
+
+    monkeypatch.setattr(remote.RemoteDisks, "_call_member", record_call)
+    monkeypatch.setattr(BackgroundWindow, "compute_piece_bytes", lambda _: MINIMUM_PIECE_BYTES)
+    monkeypatch.setattr("fedpace.extents.reader._REPAIR_HEDGE_SECONDS", 60)
+    monkeypatch.setattr("fedpace.extents.reader._BACKGROUND_HEDGE_SECONDS", 60)
+    return calls
+
+
+async def test_background_write_and_repair_travel_in_pieces(start_stores: StartStores, calls):
+    cluster = await start_stores(4)
+    with run_in_background():
+        extent = await cluster.append_to_all_holders("node1", "snapshot", [DATA])
+    assert await cluster["node4"].repairer.repair_extents([extent]) == {}
+    assert cluster["node4"].read_local(extent) == DATA
+    assert {name for _, name, _ in calls} == {"extent.write", "extent.read"}
+    assert max(byte_count for *_, byte_count in calls) == MINIMUM_PIECE_BYTES
+
+
+async def test_upload_and_download_are_not_divided(start_stores: StartStores, calls):
+    cluster = await start_stores(4)
+    extent = await cluster.append_to_all_holders("node1", "payload", [DATA])
+    assert await cluster["node4"].read(extent) == DATA
+    assert min(byte_count for *_, byte_count in calls) >= len(DATA)
+
+
+async def test_repair_uses_the_next_holder_after_a_missing_piece(start_stores: StartStores, calls):
+    cluster = await start_stores(4)
+    extent = await cluster.append_to_all_holders("node1", "payload", [DATA])
+    os.truncate(cluster.root / "node1" / extent.file_name, len(DATA) // 2)
+    assert await cluster["node4"].repairer.repair_extents([extent]) == {}
+    assert cluster["node4"].read_local(extent) == DATA
+
+
+async def test_rebuild_reads_from_every_holder(start_stores: StartStores, calls):
+    cluster = await start_stores(4, max_file_bytes=1)
+    extents = [await cluster.append_to_all_holders("node1", "payload", [b"x"]) for _ in range(6)]
+    assert await cluster["node4"].repairer.repair_extents(extents) == {}
+    counts = Counter(node for node, name, _ in calls if name == "extent.read")
+    assert counts == {"node1": 2, "node2": 2, "node3": 2}
+
+
+async def test_repeated_verification_starts_no_second_fetch(start_stores: StartStores, calls):
+    cluster = await start_stores(4)
+    extent = await cluster.append_to_all_holders("node1", "payload", [DATA])
+    repairer = cluster["node4"].repairer
+    await asyncio.gather(*(repairer.repair_extents([extent]) for _ in range(3)))
+    assert sum(count for _, name, count in calls if name == "extent.read") == len(DATA)
+
+
+@pytest.fixture
+def slow_link(monkeypatch):
+    """A message moves 64 KiB at a time, for twice its timeout, while the returned event is set."""
+    is_connected = asyncio.Event()
+    is_connected.set()
+
+    async def send_slowly(stream, name, parts):
+        data = b"".join(parts)
+        data = peer_connection._HEADER_FORMAT.pack(len(data), name.encode()) + data
+        for start in range(0, len(data), 64 << 10):
+            if start:
+                await asyncio.sleep(0.2)
+                await is_connected.wait()
+            await stream.send_parts([data[start : start + (64 << 10)]], math.inf)
+
+    monkeypatch.setattr(peers, "send_message", send_slowly)
+    monkeypatch.setattr(remote, "_BASE_TIMEOUT_SECONDS", 1.5)
+    monkeypatch.setattr(remote, "_MINIMUM_BYTES_PER_SECOND", math.inf)
+    return is_connected
+
+
+async def test_write_and_read_continue_while_their_bytes_move(start_stores: StartStores, slow_link):
+    cluster = await start_stores(2)
+    extent = await cluster["node1"].append("payload", [DATA])
+    member = cluster.members["node2"]
+    assert await cluster["node1"].locations.peers.read_range(member, extent, 0, len(DATA)) == DATA
+
+
+async def test_write_fails_once_its_bytes_have_stopped(
+    start_stores: StartStores, slow_link, monkeypatch
+):
+    cluster = await start_stores(2)
+    monkeypatch.setattr(progress, "_STALL_SECONDS", 0.1)
+    slow_link.clear()
+    with pytest.raises(UnavailableError, match="no answer"):
+        await cluster["node1"].append("payload", [DATA])
