@@ -5,7 +5,8 @@ import math
 from dataclasses import dataclass
 
 from fedpace.protocol.reasons import RefusedError
-from fedpace.transport.link_signal import POLL_SECONDS
+from fedpace.transport.link_signal import POLL_SECONDS, ForeignCongestion
+from fedpace.transport.plateau import PlateauDetector
 from fedpace.transport.transfer_window import TransferKind, TransferWindow
 
 BODY_BYTES = 100_000
@@ -21,26 +22,39 @@ class Flow:
 
 
 class SharedLink:
-    """`capacity` is in bodies per second. `false_congestion` is a signal without a cause."""
+    """`capacity` is in bodies per second. `false_congestion` is a signal without a cause.
 
-    def __init__(self, capacity, timeout_seconds=10.0):
+    Without peers, the signal is a plateau of the link's bytes, and not its queue.
+    """
+
+    def __init__(self, capacity, timeout_seconds=10.0, *, has_peers=True):
         self.now, self.false_congestion = 0.0, 0.0
         self.window = TransferWindow(lambda: self.now)
+        traffic, self._byte_count = self.window.traffic[TransferKind.UPLOAD], 0
+        self._detector, self._foreign = PlateauDetector(traffic, 1), ForeignCongestion()
+        self._has_peers = has_peers
         self.bytes_per_second, self._timeout_seconds = capacity * BODY_BYTES, timeout_seconds
         self.flows, self.completed_labels, self.refusals, self._tasks = [], [], [], set()
 
     def start_transfer(
-        self, label=None, kind=TransferKind.UPLOAD, byte_count=BODY_BYTES, device_rate=math.inf
+        self,
+        label=None,
+        kind=TransferKind.UPLOAD,
+        byte_count=BODY_BYTES,
+        device_rate=math.inf,
+        start=0,
     ):
         """The device makes one attempt. `device_rate` is its own link's bytes per second."""
-        task = asyncio.create_task(self._run_transfer(label, kind, byte_count, device_rate))
+        task = asyncio.create_task(self._run_transfer(label, kind, byte_count, device_rate, start))
         self._tasks.add(task)
         task.add_done_callback(self._tasks.discard)
 
-    async def _run_transfer(self, label, kind, byte_count, device_rate):
+    async def _run_transfer(self, label, kind, byte_count, device_rate, start):
         deadline = self.now + self._timeout_seconds
         try:
-            slot = await self.window.acquire_slot(kind, byte_count)
+            slot = await self.window.acquire_slot(
+                kind, start, start + byte_count, start + byte_count
+            )
         except RefusedError as error:
             self.refusals.append(error)
             return
@@ -55,7 +69,11 @@ class SharedLink:
             for _ in range(2):
                 await asyncio.sleep(0)
             is_full = self._transfer_bytes(POLL_SECONDS / _STEPS_PER_POLL)
-        self.window.update_limit(self.now, max(2.0 * is_full, self.false_congestion))
+        plateau_ratio = self._detector.compute_congestion(self.now, self._byte_count)
+        congestion = self._foreign.subtract_offset(
+            self.now, max(2.0 * is_full, self.false_congestion), self._detector.bytes_per_second
+        )
+        self.window.update_limit(self.now, congestion if self._has_peers else plateau_ratio)
 
     def _transfer_bytes(self, seconds):
         """Return whether the link was the limit."""
@@ -70,6 +88,7 @@ class SharedLink:
             byte_count = min(demands[flow], free_bytes / (len(demands) - index))
             is_full, free_bytes = byte_count < demands[flow], free_bytes - byte_count
             flow.remaining_bytes -= byte_count
+            self._byte_count += byte_count
             if flow.remaining_bytes <= 0 or self.now > flow.deadline:
                 flow.is_complete.set_result(flow.remaining_bytes <= 0)
             else:

@@ -31,8 +31,8 @@ def measure_path(round_trips):
         pytest.param([0.08] * 20, 0, id="distant_site"),
         pytest.param([0.002, 0.3] * 10, 0, id="jitter"),
         pytest.param([0.08] + [0.13] * 20, 0.05, id="standing_queue"),
-        pytest.param([0.002] + [0.08] * 420, 0, id="new_route"),
-        pytest.param([0.002] + ([0.05] * 300 + [0.004]) * 4 + [0.05] * 9, 0.048, id="long_load"),
+        pytest.param([0.002] + [0.08] * 6100, 0, id="new_route"),
+        pytest.param([0.002] + ([0.05] * 3000 + [0.004]) * 4 + [0.05] * 9, 0.048, id="long_load"),
     ],
 )
 def test_delay_is_the_standing_queue(round_trips, expected_seconds):
@@ -56,7 +56,7 @@ def record_copy(monitor, node_name, network_seconds, lost_count, byte_count=100_
     [
         pytest.param(0.05, [], True, id="long_queue"),
         pytest.param(0.005, [(1.0, 0), (1.0, 0)], True, id="short_queue"),
-        pytest.param(0.0, [(1.0, 100), (1.0, 100)], True, id="policer"),
+        pytest.param(0.0, [(1.0, 150), (1.0, 150)], True, id="policer"),
         pytest.param(0.005, [(0.01, 0), (0.01, 0)], False, id="copies_on_time"),
         pytest.param(0.0, [(1.0, 20), (1.0, 20)], False, id="random_loss"),
         pytest.param(0.005, [(5.0, 100), (0.01, 0)], False, id="one_bad_peer"),
@@ -67,7 +67,7 @@ def test_congestion_needs_a_queue_or_late_copies(delay_seconds, copies, is_conge
     monitor = SendMonitor(lambda: 100.0)
     for index, copy in enumerate(copies):
         record_copy(monitor, f"node{index}", *copy)
-    signal = LinkSignal(LinkState(delay_seconds, 100.0), monitor)
+    signal = LinkSignal(LinkState(delay_seconds, update_time=100.0), monitor)
     assert (signal.read_congestion(100.0) > 1) == is_congested
     assert signal.read_congestion(102.0) == 0  # No peer has answered a probe.
 

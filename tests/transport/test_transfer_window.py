@@ -1,11 +1,13 @@
 """The limit of devices' transfers, on a simulated link."""
 
 import asyncio
+import math
 from collections import Counter
 
 import pytest
 
 from fedpace.protocol.reasons import Reason, RefusedError
+from fedpace.transport.plateau import PlateauDetector, Traffic, read_interface_bytes
 from fedpace.transport.transfer_window import TransferKind, TransferWindow
 from tests.support.shared_link import BODY_BYTES, SharedLink
 
@@ -66,6 +68,51 @@ async def test_false_signal_does_not_throttle_fast_transfers():
     assert link.window.compute_job_wait_seconds() == 0
 
 
+async def test_lasting_false_signal_throttles_slow_devices_only_for_a_while():
+    link, load = SharedLink(4000, 60), (50, None, TransferKind.UPLOAD, BODY_BYTES, 31_250)
+    await offer_load(link, 5, load)
+    link.false_congestion = 2.0
+    await offer_load(link, 40, load)
+    assert (await offer_load(link, 10, load))[0][None] >= 49
+    assert not link.window.is_limited()
+
+
+@pytest.mark.parametrize("device_rate", [math.inf, 31_250])
+async def test_embedded_node_keeps_its_goodput(device_rate):
+    link = SharedLink(40, 20, has_peers=False)
+    load = 200, None, TransferKind.UPLOAD, BODY_BYTES, device_rate
+    await offer_load(link, 30, load)
+    assert (await offer_load(link, 90, load))[0][None] >= 0.8 * 40
+
+
+@pytest.mark.parametrize("fast_rate", [0, 50])
+@pytest.mark.parametrize("device_rate", [500, 31_250])
+async def test_slow_devices_are_no_plateau(fast_rate, device_rate):
+    link, fast = SharedLink(400, 600, has_peers=False), (fast_rate, "fast")
+    await offer_load(link, 2, fast)
+    for _ in range(20):
+        await offer_load(link, 1, fast, (100, "slow", TransferKind.UPLOAD, BODY_BYTES, device_rate))
+        assert not link.window.is_limited()
+
+
+def test_other_programs_traffic_is_no_plateau():
+    detector = PlateauDetector(traffic := Traffic(), 1)
+    for index in range(100):
+        traffic.active_count += 10
+        traffic.started_bytes += 10 * BODY_BYTES
+        assert detector.compute_congestion(index / 10, index * 10**7) == 0
+
+
+def test_interface_bytes_leave_out_loopback(tmp_path):
+    rows = [
+        f"{name}:{count} 1 0 0 0 0 0 0 {2 * count} 1 0 0 0 0 0 0"
+        for name, count in [("    lo", 100), ("  eth0", 10), ("enp0s31f6", 1)]
+    ]
+    (path := tmp_path / "dev").write_text("\n".join(["Inter-|", " face |", *rows]))
+    assert read_interface_bytes(path) == (11, 22)
+    assert read_interface_bytes(tmp_path / "missing") == (0, 0)
+
+
 async def test_limit_ends_after_the_congestion():
     link = SharedLink(40)
     await offer_load(link, 5, (200,))
@@ -81,7 +128,7 @@ async def test_overload_of_uploads_starves_no_other_transfer():
         (200, "upload"),
         (4, "download", TransferKind.DOWNLOAD),
         (0.25, "large", TransferKind.DOWNLOAD, 10 * BODY_BYTES),
-        (50, "range", TransferKind.CONTINUATION, 2048),
+        (50, "range", TransferKind.DOWNLOAD, 2048, math.inf, 2048),
     ]
     await offer_load(link, 16, *loads)
     rates, _ = await offer_load(link, 20, *loads)
@@ -95,20 +142,20 @@ async def test_refusals_spread_the_retries():
     assert {error.reason for error in link.refusals} == {Reason.OVERLOADED}
     delays = [error.minimum_retry_seconds for error in link.refusals]
     assert delays[0] < 1
-    assert 10 < max(delays) <= 60
+    assert 10 < max(delays) <= 120
     assert min(delays[-1000:]) < 5  # Some return before the queue is empty.
 
 
 async def fill_window(window):
     window.update_limit(0.0, 2.0)
     count = int(window.limit.count)
-    return [await window.acquire_slot(TransferKind.UPLOAD, 10**9) for _ in range(count)]
+    return [await window.acquire_slot(TransferKind.UPLOAD, 0, 10**9, 10**9) for _ in range(count)]
 
 
 async def test_waiter_is_refused_before_the_timeout_of_a_proxy():
     window = TransferWindow(lambda: 0.0)
     await fill_window(window)
-    waiter = asyncio.create_task(window.acquire_slot(TransferKind.DOWNLOAD, 1))
+    waiter = asyncio.create_task(window.acquire_slot(TransferKind.DOWNLOAD, 0, 1, 1))
     await asyncio.sleep(0)
     window.update_limit(15.0, 2.0)
     with pytest.raises(RefusedError, match="overloaded"):
@@ -120,7 +167,7 @@ async def test_cancelled_waiter_passes_its_slot_on(has_slot):
     window = TransferWindow(lambda: 0.0)
     slots = await fill_window(window)
     first, second = (
-        asyncio.create_task(window.acquire_slot(TransferKind.UPLOAD, 1)) for _ in range(2)
+        asyncio.create_task(window.acquire_slot(TransferKind.UPLOAD, 0, 1, 1)) for _ in range(2)
     )
     await asyncio.sleep(0)
     for action in (slots[0].release, first.cancel)[:: 1 if has_slot else -1]:

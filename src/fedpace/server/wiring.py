@@ -165,7 +165,7 @@ def start_services(
     summation = Summation(replica, store, monitor, missing, sum_process, storage.peer_client)
     publisher = Publisher(replica, store, summation, missing, step_process)
     leadership = Leadership(replica, monitor, publisher)
-    slowness = None
+    slowness, link = None, front_end.reader.shared.link
     if storage.peer_server is not None and storage.peer_client is not None:
         summation.register_handler(storage.peer_server)
         monitor.register_handler(storage.peer_server, leadership.can_publish)
@@ -189,10 +189,10 @@ def start_services(
         leadership.slowness, monitor.check_own_disk = slowness.state, slowness.can_write
         broadcast.is_slow = lambda: leadership.slowness.is_slow
         group.create_task(slowness.run())
-        link = front_end.reader.shared.link
         group.create_task(LinkProbe(link, partial(_list_probed_peers, store)).run())
-        link_signal = LinkSignal(link, storage.peer_client.send_monitor)
-        group.create_task(link_signal.control_windows([front_end.window, store.background_window]))
+    send_monitor = storage.peer_client.send_monitor if storage.peer_client else None
+    link_signal = LinkSignal(link, send_monitor)
+    group.create_task(link_signal.control_windows(front_end.window, store.background_window))
     group.create_task(backpressure.run(front_end.reader.shared))
     group.create_task(ingest.run())
     group.create_task(spool.delete_unreported_files())

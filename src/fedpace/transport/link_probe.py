@@ -28,8 +28,8 @@ _SAMPLE_SECONDS = 0.15
 # After this long, a value in `LinkState` or a peer's last sample is unknown.
 MAX_AGE_SECONDS = 1.0
 TARGET_DELAY_SECONDS = 0.02
-# Every window is at its minimum long before this. A delay that lasts is that of a new route.
-_REBASE_SECONDS = 20.0
+# A delay that lasts this long is taken for that of a new route.
+_REBASE_SECONDS = 300.0
 _RESET_ON_CLOSE = struct.pack("ii", 1, 0)
 
 
@@ -38,6 +38,7 @@ class LinkState(ctypes.Structure):
 
     _fields_ = (
         ("delay_seconds", ctypes.c_double),
+        ("round_trip_seconds", ctypes.c_double),  # Without a queue, to the nearest probed peer.
         ("update_time", ctypes.c_double),
         ("demand_time", ctypes.c_double),  # When a window of any process last needed the delay.
         ("overload_time", ctypes.c_double),  # When uploads last had a long wait in any process.
@@ -48,17 +49,17 @@ class PathDelay:
     """The round trips to one peer, beyond that of the empty path."""
 
     def __init__(self) -> None:
-        self._base_seconds = math.inf
+        self.base_seconds = math.inf
         self._samples: deque[tuple[float, float]] = deque()  # The time and the round trip.
         self._excess_time, self._excess_seconds = math.inf, math.inf  # Start and least round trip.
 
     def add_sample(self, now: float, round_trip_seconds: float) -> None:
-        self._base_seconds = min(self._base_seconds, round_trip_seconds)
+        self.base_seconds = min(self.base_seconds, round_trip_seconds)
         self._excess_time = min(self._excess_time, now)
         self._excess_seconds = min(self._excess_seconds, round_trip_seconds)
         if now - self._excess_time > _REBASE_SECONDS:
-            self._base_seconds = self._excess_seconds
-        if self._excess_seconds < self._base_seconds + TARGET_DELAY_SECONDS / 2:
+            self.base_seconds = self._excess_seconds
+        if self._excess_seconds < self.base_seconds + TARGET_DELAY_SECONDS / 2:
             self._excess_time = self._excess_seconds = math.inf
         self._samples.append((now, round_trip_seconds))
         while self._samples[0][0] < now - _SAMPLE_SECONDS:
@@ -67,10 +68,10 @@ class PathDelay:
     def compute_delay_seconds(self, now: float) -> float | None:
         if not self._samples or now - self._samples[-1][0] > MAX_AGE_SECONDS:
             return None
-        return max(0.0, min(seconds for _, seconds in self._samples) - self._base_seconds)
+        return max(0.0, min(seconds for _, seconds in self._samples) - self.base_seconds)
 
 
-class _Peer:
+class ProbedPeer:
     def __init__(self, member: Member) -> None:
         self._member, self.path = member, PathDelay()
         self._addresses: list[Address] = []
@@ -98,7 +99,7 @@ class LinkProbe:
 
     def __init__(self, state: LinkState, list_members: Callable[[], Sequence[Member]]) -> None:
         self._state, self._list_members = state, list_members
-        self._peers: dict[Member, _Peer] = {}
+        self._peers: dict[Member, ProbedPeer] = {}
 
     async def run(self) -> NoReturn:
         idle_probe_time = -math.inf
@@ -108,18 +109,20 @@ class LinkProbe:
                 if now < self._state.demand_time + _DEMAND_SECONDS or now >= idle_probe_time:
                     idle_probe_time = now + _IDLE_INTERVAL_SECONDS
                     self._peers = {
-                        member: self._peers.get(member) or _Peer(member)
+                        member: self._peers.get(member) or ProbedPeer(member)
                         for member in self._list_members()
                     }
                     for peer in self._peers.values():
                         group.create_task(self._probe_peer(peer))
                 await asyncio.sleep(_BUSY_INTERVAL_SECONDS)
 
-    async def _probe_peer(self, peer: _Peer) -> None:
+    async def _probe_peer(self, peer: ProbedPeer) -> None:
         if (seconds := await peer.measure_round_trip()) is None:
             return
         peer.path.add_sample(now := time.monotonic(), seconds)
         # Every path includes this node's link. The least delay leaves out one peer's full link.
         delays = [item.path.compute_delay_seconds(now) for item in self._peers.values()]
         self._state.delay_seconds = min((item for item in delays if item is not None), default=0.0)
+        paths = (item.path for item in self._peers.values())
+        self._state.round_trip_seconds = min([seconds, *(path.base_seconds for path in paths)])
         self._state.update_time = now

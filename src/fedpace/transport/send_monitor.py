@@ -15,7 +15,7 @@ from fedpace.transport.tcp_info import TcpInfo
 _MINIMUM_BYTES = 4096
 # A message is on time within the round trips of a slow start, and the time of its bytes.
 _ROUND_TRIP_COUNT, _BYTES_PER_SECOND = 8, 20e6
-_MAX_SAMPLE_AGE_SECONDS = 0.5
+_MAX_SAMPLE_AGE_SECONDS, _MAX_LOSS_AGE_SECONDS = 0.5, 2.0
 _LOSS_SEGMENT_COUNT = 1000  # The lost share is an average over about this many segments.
 
 
@@ -42,7 +42,7 @@ class SendMonitor:
     def __init__(self, get_time: Callable[[], float] = time.monotonic) -> None:
         self._get_time = get_time
         self._destinations: defaultdict[str, _Destination] = defaultdict(_Destination)
-        self.lost_share = 0.0  # Of the segments of recent messages that were answered.
+        self._lost_share, self._end_time = 0.0, 0.0
 
     @contextmanager
     def measure_send(
@@ -66,7 +66,14 @@ class SendMonitor:
         lost_count = info.retransmission_count - send.start.retransmission_count
         if segment_count > 0:
             weight = min(segment_count / _LOSS_SEGMENT_COUNT, 1.0)
-            self.lost_share += weight * (lost_count / segment_count - self.lost_share)
+            self._lost_share += weight * (lost_count / segment_count - self._lost_share)
+            self._end_time = now
+
+    def get_lost_share(self) -> float:
+        """It counts only messages that were answered, so none to a dead peer."""
+        return (
+            self._lost_share if self._get_time() - self._end_time < _MAX_LOSS_AGE_SECONDS else 0.0
+        )
 
     def read_late_seconds(self) -> float:
         """Return the least lateness of any peer, so that one bad link limits no other node."""

@@ -16,6 +16,7 @@ from dataclasses import dataclass, field
 
 from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.transport.held_requests import hold_request
+from fedpace.transport.plateau import QUICK_SECONDS, Traffic
 from fedpace.transport.window_limit import WindowLimit, WindowUsage
 
 # A slot expires after this long plus its bytes' time, so that a slow device does not occupy it.
@@ -27,7 +28,7 @@ _EXHAUSTED_LEASE_RATIO = 10.0
 # below the 20 s timeouts of deploy/nginx.conf and of the C client's host platform.
 _MAX_EXPECTED_WAIT_SECONDS, _MAX_WAIT_SECONDS = 6.0, 12.0
 _JOB_WAIT_SECONDS = 0.3  # No job starts while the expected wait exceeds this.
-_MINIMUM_JOB_RETRY_SECONDS, _MAX_RETRY_SECONDS = 1.0, 60.0
+_MINIMUM_JOB_RETRY_SECONDS, _MAX_RETRY_SECONDS = 1.0, 120.0
 _SIGNAL_COUNT = 4  # Fewer transfers at once starve nothing.
 
 
@@ -41,16 +42,20 @@ class TransferKind(enum.Enum):
 
 @dataclass(slots=True, eq=False)
 class Slot:
-    _window: "TransferWindow"
+    window: "TransferWindow"
+    traffic: Traffic
     byte_count: int
+    has_started: bool = False
+    start_time: float | None = None  # While its body is in progress.
 
     def renew(self, byte_count: int) -> None:
-        """Occupy the window again without a wait, for the copies of a body that has arrived."""
-        self.byte_count = byte_count
-        self._window.add_lease(self, _COMMIT_LEASE_SECONDS)
+        """Occupy the window again without a wait, for the copies of a payload that has arrived."""
+        self.window.end_body(self)
+        self.window.add_lease(self, _COMMIT_LEASE_SECONDS, byte_count)
 
     def release(self) -> None:
-        self._window.remove_lease(self)
+        self.window.end_body(self)
+        self.window.end_transfer(self)
 
 
 @dataclass(slots=True)
@@ -69,7 +74,7 @@ class _Queue:
 
 
 class _RetrySchedule:
-    """Spreads the returning devices over half the time that their transfers would take.
+    """Spreads the returning devices over the time that their transfers would take.
 
     Each delay is random. In sequence they would all reach the maximum, and leave the link idle.
     """
@@ -77,13 +82,13 @@ class _RetrySchedule:
     def __init__(self) -> None:
         self._time = -math.inf
 
-    def schedule_retry(self, now: float, start_rate: float) -> float:
-        self._time = min(max(self._time, now) + 0.5 / start_rate, now + _MAX_RETRY_SECONDS)
+    def schedule_retry(self, now: float, rate: float) -> float:
+        self._time = min(max(self._time, now) + 1 / max(rate, 1.0), now + _MAX_RETRY_SECONDS)
         return random.uniform(0.0, self._time - now)
 
 
 class TransferWindow:
-    """It has no limit until `update_limit` reports congestion, so none on an embedded node."""
+    """It has no limit until `update_limit` reports congestion."""
 
     def __init__(self, get_time: Callable[[], float] = time.monotonic) -> None:
         self.limit, self._get_time = WindowLimit(), get_time
@@ -92,6 +97,7 @@ class TransferWindow:
         self._queues = {kind: _Queue(kind.value) for kind in TransferKind}
         self._waiter_count, self._virtual_time = 0, 0.0
         self._usage = WindowUsage()
+        self.traffic = {TransferKind.UPLOAD: Traffic(), TransferKind.DOWNLOAD: Traffic()}
         self._transfer_retries, self._job_retries = _RetrySchedule(), _RetrySchedule()
 
     def is_limited(self) -> bool:
@@ -100,18 +106,20 @@ class TransferWindow:
     def needs_signal(self) -> bool:
         return self.is_limited() or self.limit.slot_count >= _SIGNAL_COUNT
 
-    async def acquire_slot(
-        self, kind: TransferKind, byte_count: int, total_byte_count: int = 0
-    ) -> Slot:
-        """Raise RefusedError under overload. A first range gives the whole `total_byte_count`."""
-        slot = Slot(self, byte_count)
+    async def acquire_slot(self, kind: TransferKind, start: int, stop: int, length: int) -> Slot:
+        """For that range of a body of `length` bytes. Under overload, raise RefusedError."""
+        slot = Slot(self, self.traffic[kind], stop - start)
+        if start == stop:
+            return slot
         if not self._waiter_count and len(self._leases) < self.limit.count:
             self._start_transfer(slot)
             return slot
-        self.check_capacity(kind)
-        queue, future = self._queues[kind], asyncio.get_running_loop().create_future()
+        self.check_capacity(kind, start)
+        queue = self._queues[TransferKind.CONTINUATION if start else kind]
         queue.virtual_time = max(queue.virtual_time, self._virtual_time)
-        total_byte_count = max(total_byte_count, byte_count)
+        # A first range stands for the later ones, which would otherwise accumulate.
+        total_byte_count = stop - start if start else length
+        future = asyncio.get_running_loop().create_future()
         queue.waiters.append(_Waiter(slot, total_byte_count, self._get_time(), future))
         self._waiter_count += 1
         try:
@@ -121,8 +129,9 @@ class TransferWindow:
             raise
         return slot
 
-    def check_capacity(self, kind: TransferKind) -> None:
+    def check_capacity(self, kind: TransferKind, start: int) -> None:
         """Raise the RefusedError that `acquire_slot` would raise at once."""
+        kind = TransferKind.CONTINUATION if start else kind
         if self.compute_wait_seconds(kind) > _MAX_EXPECTED_WAIT_SECONDS:
             raise self._build_refusal()
 
@@ -135,20 +144,20 @@ class TransferWindow:
             turn_count = (len(self._queues[kind].waiters) + 1) / kind.value
             queues = self._queues.values()
             count = sum(min(len(queue.waiters), turn_count * queue.weight) for queue in queues)
-        return count / self._get_start_rate()
+        return count / max(self.limit.start_rate, self.limit.end_rate, 1.0)
 
     def compute_job_wait_seconds(self) -> float:
         """Return how long a device should wait before it asks for a job again; 0 means train."""
         if self.compute_wait_seconds() <= _JOB_WAIT_SECONDS:
             return 0.0
-        seconds = self._job_retries.schedule_retry(self._get_time(), self._get_start_rate())
+        seconds = self._job_retries.schedule_retry(self._get_time(), self.limit.peak_rate)
         return _MINIMUM_JOB_RETRY_SECONDS + seconds
 
     def update_limit(self, now: float, congestion: float) -> None:
         elapsed_seconds, self._update_time = now - self._update_time, now
         if self.limit.is_exhausted:
             elapsed_seconds /= _EXHAUSTED_LEASE_RATIO
-        self._lease_time += elapsed_seconds
+        self._lease_time += elapsed_seconds / self.limit.time_scale
         leases = {slot: end for slot, end in self._leases.items() if end > self._lease_time}
         self._usage.expiry_count = len(self._leases) - len(leases)
         self.limit.update_count(now, congestion, self._usage, has_waiters=self._waiter_count > 0)
@@ -165,19 +174,32 @@ class TransferWindow:
                 if not (future := queue.waiters.popleft().future).done():
                     future.set_exception(build_error())
 
-    def add_lease(self, slot: Slot, seconds: float) -> None:
-        self._leases[slot] = self._lease_time + seconds + slot.byte_count / _LEASE_BYTES_PER_SECOND
+    def add_lease(self, slot: Slot, seconds: float, byte_count: int) -> None:
+        self._leases[slot] = self._lease_time + seconds + byte_count / _LEASE_BYTES_PER_SECOND
         self._usage.max_slot_count = max(self._usage.max_slot_count, len(self._leases))
 
-    def remove_lease(self, slot: Slot) -> None:
+    def end_transfer(self, slot: Slot) -> None:
+        if slot.has_started:
+            slot.has_started = False
+            self._usage.end_count += 1
+            self._usage.byte_count += slot.byte_count
+            self._usage.squared_byte_count += slot.byte_count**2
         self._leases.pop(slot, None)
         self._start_waiters()
 
+    def end_body(self, slot: Slot) -> None:
+        if slot.start_time is not None:
+            is_quick = self._get_time() - slot.start_time < QUICK_SECONDS
+            slot.start_time = None
+            slot.traffic.active_count -= 1
+            slot.traffic.quick_bytes += slot.byte_count * is_quick
+
     def _start_transfer(self, slot: Slot) -> None:
-        self.add_lease(slot, _LEASE_SECONDS)
+        self.add_lease(slot, _LEASE_SECONDS, slot.byte_count)
+        slot.has_started, slot.start_time = True, self._get_time()
+        slot.traffic.active_count += 1
+        slot.traffic.started_bytes += slot.byte_count
         self._usage.start_count += 1
-        self._usage.byte_count += slot.byte_count
-        self._usage.squared_byte_count += slot.byte_count**2
 
     def _start_waiters(self) -> None:
         while self._waiter_count and len(self._leases) < self.limit.count:
@@ -191,12 +213,9 @@ class TransferWindow:
                 self._start_transfer(waiter.slot)
                 waiter.future.set_result(None)
 
-    def _get_start_rate(self) -> float:
-        return max(self.limit.start_rate, 1.0)
-
     def _build_refusal(self) -> RefusedError:
         message = f"the node's link is full, and {self._waiter_count} transfers wait for it"
         error = RefusedError(Reason.OVERLOADED, message)
-        rate = self._get_start_rate()
+        rate = self.limit.peak_rate
         error.minimum_retry_seconds = self._transfer_retries.schedule_retry(self._get_time(), rate)
         return error

@@ -8,11 +8,15 @@ import math
 from dataclasses import dataclass
 
 _MINIMUM_COUNT = 8.0
-# The limit stays above the transfers that start in this time. So it scales with the link, and no
+# The limit stays above the transfers that end in this time. So it scales with the link, and no
 # false signal can throttle transfers that take less than this.
 _MINIMUM_SECONDS = 0.5
-_RATE_SECONDS = 2.0  # The time constant of the rates.
+_COMMIT_ROUND_TRIP_COUNT = 6  # Between sites, that time and the slots' grow by this many.
+_RATE_SECONDS, _PEAK_SECONDS = 2.0, 30.0  # The time constants of the rates, and of `peak_rate`.
 _DECREASE_RATIO, _INCREASE_RATIO, _FAST_INCREASE_RATIO = 0.9, 1.05, 1.25  # Per update.
+_MAX_DECREASE_EXPONENT = 3.0
+# The decrease grows with the recent share of congested updates, so a step's burst changes little.
+_CONGESTED_WEIGHT = 0.07
 # After this long without congestion, the limit grows quickly, and ends once nothing waits.
 _RECOVERY_SECONDS = 3.0
 # Slow devices load the link seconds after their start. If every slot expires, the limit changes
@@ -27,7 +31,8 @@ class WindowUsage:
     start_count: int = 0
     expiry_count: int = 0
     max_slot_count: int = 0
-    byte_count: int = 0  # Of the transfers that started.
+    end_count: int = 0
+    byte_count: int = 0  # Of the transfers that ended.
     squared_byte_count: int = 0
 
 
@@ -35,9 +40,15 @@ class WindowLimit:
     def __init__(self) -> None:
         self.count, self.is_recovering = math.inf, True
         self.is_exhausted = False  # The link is congested even at the least limit.
-        self.start_rate = self._expiry_rate = self._byte_rate = self._squared_byte_rate = 0.0
+        self.start_rate = self.end_rate = self.peak_rate = self._expiry_rate = 0.0
+        self._byte_rate = self._squared_byte_rate = 0.0
         self.slot_count = 0.0  # The recent maximum of the slots in use.
         self._update_time = self._congestion_time = -math.inf
+        self._congested_share, self.time_scale = 0.0, 1.0
+
+    def set_round_trip(self, seconds: float) -> None:
+        """`seconds` is that to the nearest peer with a copy, on an empty path."""
+        self.time_scale = 1 + _COMMIT_ROUND_TRIP_COUNT * seconds / _MINIMUM_SECONDS
 
     def update_count(
         self, now: float, congestion: float, usage: WindowUsage, *, has_waiters: bool
@@ -45,29 +56,36 @@ class WindowLimit:
         self._add_usage(now, usage)
         if is_congested := congestion > 1:
             self._congestion_time = now
+        self._congested_share += _CONGESTED_WEIGHT * (is_congested - self._congested_share)
         expired_share = min(self._expiry_rate / self.start_rate, 1.0) if self.start_rate else 0.0
         slowdown = 1 + (_MAX_SLOWDOWN - 1) * expired_share
         self.is_recovering = now - self._congestion_time > _RECOVERY_SECONDS * slowdown
         if is_congested:
-            count = min(self.count, 2 * self.slot_count) * _DECREASE_RATIO ** (1 / slowdown)
-            self.count = max(count, _MINIMUM_COUNT, self._compute_large_rate() * _MINIMUM_SECONDS)
-        elif has_waiters:
+            exponent = min(congestion, _MAX_DECREASE_EXPONENT) * self._congested_share / slowdown
+            self.count = min(self.count, 2 * self.slot_count) * _DECREASE_RATIO**exponent
+        elif self.is_recovering and not has_waiters:
+            self.count = math.inf
+        elif has_waiters or self.count < 2 * self.slot_count:
             ratio = _FAST_INCREASE_RATIO if self.is_recovering else _INCREASE_RATIO
             self.count *= ratio ** (1 / slowdown)
-        elif self.is_recovering:
-            self.count = math.inf
+        minimum_count = self._compute_large_rate() * _MINIMUM_SECONDS * self.time_scale
+        self.count = max(self.count, _MINIMUM_COUNT, minimum_count)
         self.is_exhausted = is_congested and self.count == _MINIMUM_COUNT
 
     def _add_usage(self, now: float, usage: WindowUsage) -> None:
         decay = math.exp((self._update_time - now) / _RATE_SECONDS)
         self._update_time = now
         self.start_rate = decay * self.start_rate + usage.start_count / _RATE_SECONDS
+        self.end_rate = decay * self.end_rate + usage.end_count / _RATE_SECONDS
         self._expiry_rate = decay * self._expiry_rate + usage.expiry_count / _RATE_SECONDS
         self._byte_rate = decay * self._byte_rate + usage.byte_count / _RATE_SECONDS
         self._squared_byte_rate *= decay
         self._squared_byte_rate += usage.squared_byte_count / _RATE_SECONDS
+        self.peak_rate = max(
+            decay ** (_RATE_SECONDS / _PEAK_SECONDS) * self.peak_rate, self.end_rate
+        )
         self.slot_count = max(decay * self.slot_count, usage.max_slot_count)
 
     def _compute_large_rate(self) -> float:
-        """Return `start_rate`, but with small ranges among large bodies counted by their size."""
+        """Return `end_rate`, but with small ranges among large bodies counted by their size."""
         return self._byte_rate**2 / max(self._squared_byte_rate, 1.0)

@@ -41,15 +41,15 @@ async def admit_download(window: TransferWindow, response: Response) -> Response
     """Return `response` once it has a slot, or release its body and raise RefusedError."""
     if response.status not in (200, 206):
         return response
-    kind, total_length, release_content = TransferKind.DOWNLOAD, 0, response.release_body
+    start, stop, length = 0, len(response.body), len(response.body)
     if response.status == 206:
-        range_text = dict(response.headers)["content-range"]
-        if range_text.startswith("bytes 0-"):
-            total_length = int(range_text.rpartition("/")[2])
-        else:
-            kind = TransferKind.CONTINUATION
+        start, last, length = map(
+            int, re.findall("[0-9]+", dict(response.headers)["content-range"])
+        )
+        stop = last + 1
+    release_content = response.release_body
     try:
-        slot = await window.acquire_slot(kind, len(response.body), total_length)
+        slot = await window.acquire_slot(TransferKind.DOWNLOAD, start, stop, length)
     except BaseException:
         if release_content is not None:
             release_content()

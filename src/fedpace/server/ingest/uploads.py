@@ -28,7 +28,7 @@ from fedpace.transport.http.messages import (
     build_json_response,
     parse_integer,
 )
-from fedpace.transport.transfer_window import Slot, TransferKind, TransferWindow
+from fedpace.transport.transfer_window import TransferKind, TransferWindow
 
 # Follows the model's prefix. Its groups are the base version and the device.
 UPDATE_PATTERN = "/updates/([^/]*)/(.*)"
@@ -102,7 +102,8 @@ class Ingest:
     async def _receive_upload(
         self, upload: UploadRequest, request: Request
     ) -> Receipt | UploadProgress | None:
-        window, slot = self._window, Slot(self._window, 0)
+        window, kind = self._window, TransferKind.UPLOAD
+        slot = await window.acquire_slot(kind, upload.start, upload.stop, upload.payload_length)
 
         async def commit_if_authorized(_: UploadRequest, payload: ByteBuffer) -> Receipt | None:
             slot.renew(len(payload))
@@ -110,18 +111,15 @@ class Ingest:
             await self._authorize_request(request, upload.device_id)
             return await self._commit_payload(upload, payload)
 
-        if byte_count := upload.stop - upload.start:
-            kind, total_length = _classify_range(upload.start, upload.payload_length)
-            slot = await window.acquire_slot(kind, byte_count, total_length)
         try:
             result = await self._receiver.receive_payload(
                 upload, request.body, commit_if_authorized
             )
         finally:
             slot.release()
-        if not byte_count and isinstance(result, UploadProgress):
+        if upload.start == upload.stop and isinstance(result, UploadProgress):
             # Clients send the body that follows this query without `Expect`.
-            window.check_capacity(_classify_range(result.offset, upload.payload_length)[0])
+            window.check_capacity(kind, result.offset)
         return result
 
     async def _write_upload(self, upload: UploadRequest, payload: ByteBuffer) -> Receipt | None:
@@ -140,7 +138,3 @@ class Ingest:
         except RefusedError:
             await self._ledger.call(calls.DISCARD_PARTIAL, upload.compute_spool_key())
             raise
-
-
-def _classify_range(start: int, payload_length: int) -> tuple[TransferKind, int]:
-    return (TransferKind.CONTINUATION, 0) if start else (TransferKind.UPLOAD, payload_length)

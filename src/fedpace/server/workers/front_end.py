@@ -90,8 +90,7 @@ class FrontEnd:
                     has_held_requests=self._router.has_held_requests,
                 )
             )
-        if peer_server is not None:
-            group.create_task(control_receive_buffers(listener, shared.link))
+        group.create_task(control_receive_buffers(listener, shared.link))
         shared.ticket_key.randomize_bytes()
         group.create_task(rotate_ticket_key(shared.ticket_key))
         self._view_writer = ViewWriter(replica, store, shared)

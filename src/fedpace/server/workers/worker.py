@@ -95,12 +95,13 @@ class _Worker:
         )
         self._reader = ViewReader(ledger, shared, self._apply_view)
         self._backpressure = WorkerBackpressure(shared)
-        self._peer_server = peer_client = self._link_signal = None
+        self._peer_server = peer_client = None
         self._identity = InstallationIdentity(node.members)
         if node.get_voters():
             self._peer_server = PeerServer("", 0, self._tls, self._identity)
             peer_client = PeerClient(self._tls, self._identity, writes_replicas=True)
-            self._link_signal = LinkSignal(shared.link, peer_client.send_monitor)
+        send_monitor = peer_client.send_monitor if peer_client else None
+        self._link_signal = LinkSignal(shared.link, send_monitor, config.worker_count)
         self._store = ExtentStore(
             directory.files_directory,
             node_name=node.name,
@@ -152,12 +153,8 @@ class _Worker:
             await self._ledger.connect(ledger_socket)
             if self._peer_server is not None:
                 self._peer_server.receive_replica_connections(replica_socket)
-            if self._link_signal is not None:
-                group.create_task(
-                    self._link_signal.control_windows(
-                        [self._router.window, self._store.background_window]
-                    )
-                )
+            windows = self._router.window, self._store.background_window
+            group.create_task(self._link_signal.control_windows(*windows))
             await self._ledger.closed
             os._exit(0)
 
