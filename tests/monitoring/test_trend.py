@@ -425,27 +425,20 @@ def test_lasting_rise_of_a_group_never_becomes_a_daily_cycle():
         assert report_rounds(driver, [[10] * 20 + [1] * 80] * 3, 3600) == ["training_stalled"]
 
 
-class FalseProblemError(Exception):
-    """Distinguishes the expected failure from a failed assertion in the setup."""
-
-
 @pytest.mark.parametrize(
-    "group_loss",
-    [
-        1,
-        pytest.param(
-            4,
-            marks=pytest.mark.xfail(
-                strict=True, raises=FalseProblemError, reason="the dip is the only old snapshot"
-            ),
-        ),
-    ],
+    ("group_loss", "usual_count", "lower_count"), [(1, 12, 2), (4, 12, 2), (4, 60, 24)]
 )
 @pytest.mark.timeout(60)
-def test_return_from_a_brief_fall_is_no_lasting_problem(group_loss):
+def test_return_from_a_brief_fall_is_no_lasting_problem(group_loss, usual_count, lower_count):
     driver, usual = TimelineDriver(), [group_loss] * 10 + [1] * 40
-    rounds = [[level * loss for loss in usual] for level in [8, 4, 2, *[1] * 12]]
+    rounds = [[level * loss for loss in usual] for level in [8, 4, 2, *[1] * usual_count]]
     assert not report_rounds(driver, rounds, 7200)
-    rounds = [*[[0.3 * group_loss] * 10 + [1] * 40] * 2, *[usual] * 24]
-    if codes := report_rounds(driver, rounds, 7200):
-        raise FalseProblemError(codes)
+    rounds = [*[[0.3 * group_loss] * 10 + [1] * 40] * lower_count, *[usual] * 24]
+    assert not report_rounds(driver, rounds, 7200)
+
+
+def test_group_that_loses_a_lasting_gain_is_a_problem_until_its_level_is_the_usual_one():
+    driver, high = TimelineDriver(), [4] * 10 + [1] * 40
+    assert not report_rounds(driver, [*[high] * 4, *[[1] * 50] * 24], 6 * 3600)
+    assert report_rounds(driver, [high] * 60, 6 * 3600) == ["training_stalled"]
+    assert not report_rounds(driver, [high] * 64, 6 * 3600)

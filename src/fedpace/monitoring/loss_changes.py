@@ -11,7 +11,7 @@ import numpy as np
 from numpy.typing import NDArray
 
 from fedpace.ledger.rows import Rows
-from fedpace.ledger.timeline.loss_panel import LOSS_DTYPE, MAX_AGE_SECONDS, get_rows
+from fedpace.ledger.timeline.loss_panel import LOSS_DTYPE, get_rows
 from fedpace.ledger.timeline.outliers import get_lower_median
 from fedpace.ledger.timeline.state import LossPanel, LossSnapshot, LossSum
 from fedpace.ledger.timeline.updates import FORMAT_3_ABSURD_LOSS_RATIO
@@ -81,7 +81,7 @@ class LossChanges(NamedTuple):
     daily: LossChange | None = None  # From the same hour of the previous day.
     majority: LossChange | None = None  # As `total`, without the devices with the highest losses.
     last_day: Sequence[LossChange] = ()  # Those of `others` from times after that of `daily`.
-    lasting: LossChange | None = None  # From the lowest snapshot before the last day.
+    lasting: LossChange | None = None  # From the lowest lasting level before the last day.
     is_served: bool = False  # The losses are those of the served weights.
 
     def describe(self, change: LossChange, verb: str) -> str:
@@ -108,9 +108,8 @@ def compare_panel(panel: LossPanel, pooled: LossChanges | None) -> LossChanges |
     if (total := _compare_confirmed(first, latest, pooled.others[:2] if pooled else [])) is None:
         return None
     snapshots, lasting = panel.snapshots, None
-    if snapshots[1:] and snapshots[0].time_seconds < snapshots[-1].time_seconds - MAX_AGE_SECONDS:
-        lasting = _compare_lasting_losses(rows, snapshots[0], snapshots[len(snapshots) // 2])
-        snapshots = snapshots[1:]
+    if panel.baseline is not None:
+        lasting = _compare_lasting_losses(rows, panel.baseline, snapshots[len(snapshots) // 2])
     # The first and the latest snapshots pair few devices, which need not resemble the others.
     changes = {
         item: change
@@ -143,7 +142,7 @@ def compare_panel(panel: LossPanel, pooled: LossChanges | None) -> LossChanges |
 def _compare_lasting_losses(
     rows: Rows, lowest: LossSnapshot, recent: LossSnapshot
 ) -> LossChange | None:
-    """`lowest` is also the luckiest, so a device counts with the lower of two later losses."""
+    """A device counts with the lower of two later losses, so that noise shows no group."""
     before, between = (np.frombuffer(item.losses, LOSS_DTYPE) for item in (lowest, recent))
     known = rows[: len(before)]
     is_paired = (known["first_version"] <= lowest.version) & (known["version"] > lowest.version)

@@ -27,7 +27,10 @@ LOSS_DTYPE = ROW_DTYPE["loss"]
 MAX_DEVICE_COUNT, MAX_SNAPSHOT_COUNT = 1024, 48
 _LATEST_SNAPSHOT_COUNT = 4  # These are never removed.
 MAX_AGE_SECONDS = 26 * 3600.0  # It covers the same hour of the previous day.
-_MAX_LOWEST_AGE_SECONDS = 30 * 86400.0
+# A level becomes the baseline once it has lasted for this share of the panel's age, or longer than
+# a long weekend. After `_MAX_BASELINE_AGE_SECONDS`, a higher level does too.
+_LASTING_AGE_SHARE, _LASTING_SECONDS = 1 / 3, 4 * 86400.0
+_MAX_BASELINE_AGE_SECONDS = 25 * 86400.0
 _MIN_REPORT_COUNT = 8  # Between two snapshots.
 _MAX_LOSS = 1e30
 
@@ -61,36 +64,53 @@ def record_losses(
     if panel.report_count >= max(_MIN_REPORT_COUNT, device_count // 2):
         panel.snapshots.append(LossSnapshot(time_seconds, version, rows["loss"].tobytes()))
         panel.report_count = 0
-        _limit_snapshots(panel.snapshots, keeps_lowest=format_version >= 5)
+        _limit_snapshots(panel, has_baseline=format_version >= 5)
 
 
 def _halve_panel(panel: LossPanel) -> None:
     panel.stride, panel.rows = 2 * panel.stride, get_rows(panel)[::2].tobytes()
-    panel.snapshots = [
-        LossSnapshot(
-            item.time_seconds, item.version, np.frombuffer(item.losses, LOSS_DTYPE)[::2].tobytes()
-        )
-        for item in panel.snapshots
-    ]
+    panel.snapshots = list(map(_halve_snapshot, panel.snapshots))
+    panel.baseline = panel.baseline and _halve_snapshot(panel.baseline)
+    if panel.lower_level is not None:
+        panel.lower_level = panel.lower_level[0], _halve_snapshot(panel.lower_level[1])
 
 
-def _limit_snapshots(snapshots: list[LossSnapshot], *, keeps_lowest: bool) -> None:
-    """Remove the old snapshots, and then the one that leaves the shortest gap.
+def _halve_snapshot(snapshot: LossSnapshot) -> LossSnapshot:
+    losses = np.frombuffer(snapshot.losses, LOSS_DTYPE)[::2]
+    return LossSnapshot(snapshot.time_seconds, snapshot.version, losses.tobytes())
 
-    With `keeps_lowest`, the old one with the lowest losses stays, so that a lasting rise shows.
-    """
-    now_seconds = snapshots[-1].time_seconds
-    oldest_seconds = now_seconds - MAX_AGE_SECONDS
+
+def _limit_snapshots(panel: LossPanel, *, has_baseline: bool) -> None:
+    """Remove the old snapshots, and then the one that leaves the shortest gap."""
+    snapshots = panel.snapshots
+    oldest_seconds = snapshots[-1].time_seconds - MAX_AGE_SECONDS
     while len(snapshots) > _LATEST_SNAPSHOT_COUNT and snapshots[0].time_seconds < oldest_seconds:
-        if not keeps_lowest or snapshots[0].time_seconds < now_seconds - _MAX_LOWEST_AGE_SECONDS:
-            del snapshots[0]
-        elif snapshots[1].time_seconds < oldest_seconds:
-            del snapshots[1 if _has_lower_losses(snapshots[0], snapshots[1]) else 0]
-        else:
-            break
+        expired = snapshots.pop(0)
+        if has_baseline:
+            _update_baseline(panel, expired)
     if len(snapshots) > MAX_SNAPSHOT_COUNT:
         times = np.array([item.time_seconds for item in snapshots[: 1 - _LATEST_SNAPSHOT_COUNT]])
         del snapshots[1 + int(np.argmin(times[2:] - times[:-2]))]
+
+
+def _update_baseline(panel: LossPanel, expired: LossSnapshot) -> None:
+    """The baseline shows a lasting rise. A brief fall must not lower it."""
+    baseline, now_seconds = panel.baseline, expired.time_seconds
+    if panel.start_seconds is None:
+        panel.start_seconds = now_seconds
+    if (
+        baseline is not None
+        and now_seconds - baseline.time_seconds < _MAX_BASELINE_AGE_SECONDS
+        and _has_lower_losses(baseline, expired)
+    ):
+        panel.lower_level = None
+        return
+    since_seconds, highest = panel.lower_level or (now_seconds, expired)
+    highest = expired if _has_lower_losses(highest, expired) else highest
+    panel.lower_level = since_seconds, highest
+    min_seconds = min(_LASTING_AGE_SHARE * (now_seconds - panel.start_seconds), _LASTING_SECONDS)
+    if now_seconds - since_seconds >= min_seconds:
+        panel.baseline, panel.lower_level = highest, None
 
 
 def _has_lower_losses(earlier: LossSnapshot, later: LossSnapshot) -> bool:

@@ -147,6 +147,11 @@ class LossPanel(msgspec.Struct, forbid_unknown_fields=True):
     rows: bytes = b""
     snapshots: list[LossSnapshot] = []  # Oldest first.
     report_count: int = 0  # Since the last snapshot.
+    # From format 5 on, of the expired snapshots: the first time, and the lowest lasting level.
+    start_seconds: float | None = None
+    baseline: LossSnapshot | None = None
+    # While they are below `baseline`: since when, and the highest of them.
+    lower_level: tuple[float, LossSnapshot] | None = None
 
 
 class Timeline(msgspec.Struct, forbid_unknown_fields=True):
