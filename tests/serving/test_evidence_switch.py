@@ -163,6 +163,17 @@ def test_slow_validator_is_awaited(validator_count, has_refused):
     assert fleet.state.inference_version > 0
 
 
+def test_validator_outside_the_panel_that_has_left_holds_no_gain():
+    fleet = ValidatingFleet(0, 0.98, report_timeout_seconds=2)
+    fleet.state.metadata.census.level = 1
+    first, second = [name for name in DEVICE_IDS if compute_device_key(name)[0] % 2][:2]
+    fleet.validator_ids = [first, second]
+    fleet.train_versions(5)
+    fleet.validator_ids = [first]
+    fleet.train_versions(60)
+    assert fleet.state.inference_version > 0
+
+
 def test_missed_request_does_not_end_validation():
     fleet = ValidatingFleet(1, 0.98, report_timeout_seconds=20)
     while not fleet.state.inference_version:
@@ -210,6 +221,24 @@ def test_first_of_the_validators_outside_the_panel_does_not_decide_alone():
     fleet.validator_ids.append(second)
     fleet.train_versions(10)
     assert fleet.state.inference_version == 0
+
+
+def test_rare_validator_outside_the_panel_is_awaited():
+    fleet = ValidatingFleet(0, 0.999, report_timeout_seconds=6)
+    fleet.state.metadata.census.level = 1
+    first, rare = [name for name in DEVICE_IDS if compute_device_key(name)[0] % 2][:2]
+    fleet.validator_ids, fleet.fixed_losses = [first], {rare: (10.0, 30.0)}
+
+    def run_cycles(count):
+        for _ in range(count):
+            fleet.validate_candidate(rare)
+            fleet.train_versions(12)
+
+    run_cycles(12)
+    assert fleet.list_evidence("worse") and fleet.state.inference_version == 0
+    fleet.fixed_losses = {}
+    run_cycles(6)
+    assert fleet.state.inference_version > 0
 
 
 def test_required_mode_cancels_an_open_confirmation():

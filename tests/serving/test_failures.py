@@ -6,8 +6,9 @@ import numpy as np
 import pytest
 
 from fedpace.ledger.snapshot import encode_snapshot
+from fedpace.protocol.messages import FAILURE_HEADER
 from fedpace.serving.check_ins import build_refusal_record
-from fedpace.serving.failures import MAX_REFUSAL_LEVEL
+from fedpace.serving.failures import are_jobs_failing
 from tests.support.core import MemoryCoordinator
 from tests.support.failing_fleet import FailingFleet
 from tests.support.raw_device import RawDevice, create_payload, get_admin_json
@@ -16,6 +17,9 @@ from tests.support.waiting import wait_until
 
 HOUR = 3600
 OUTCOMES = ["refused", "no_loss", "lost"]
+_SILENT = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a few silent failures look like ordinary lost jobs"
+)
 
 
 @pytest.mark.parametrize(
@@ -25,7 +29,9 @@ OUTCOMES = ["refused", "no_loss", "lost"]
         ("refused", 0.25, {"limit": 0.9}),
         ("refused", 0.25, {"random_share": 0.05}),
         ("no_loss", 0.25, {"silent_share": 0.2}),
-        ("lost", 0.25, {}),
+        ("no_loss", 0.25, {"silent_share": 0.2, "limit": 0.02, "seed": 12}),
+        ("reported", 0.1, {}),
+        pytest.param("lost", 0.1, {"seed": 1}, marks=_SILENT),
     ],
 )
 def test_probes_withhold_weights_that_fail_on_a_minority(outcome, harmed_share, options):
@@ -54,7 +60,7 @@ def test_refusals_of_ordinary_jobs_add_a_bounded_number_of_records():
     while record := build_refusal_record(fleet.state, "meter-0", 0, 1.0):
         assert fleet.apply_record(record)
         assert (record_count := record_count + 1) < 100
-    assert fleet.state.gate.failures["failed_probe"].level >= MAX_REFUSAL_LEVEL
+    assert are_jobs_failing(fleet.state.gate)
 
 
 def test_format_4_logs_no_refusal():
@@ -63,10 +69,15 @@ def test_format_4_logs_no_refusal():
     assert build_refusal_record(state, "meter-0", 0, 1.0) is None
 
 
-def test_node_tells_the_gate_of_a_non_finite_upload(start_cluster):
+@pytest.mark.parametrize("is_uploaded", [True, False])
+def test_node_tells_the_gate_of_a_diverged_job(start_cluster, is_uploaded):
     connection = start_cluster(settings=["validation.probes=on"]).connection
     device = RawDevice(connection)
-    assert device.upload_payload(device.check_in(), create_payload(np.nan)).status == 422
+    if is_uploaded:
+        assert device.upload_payload(device.check_in(), create_payload(np.nan)).status == 422
+    else:
+        path = f"check-in/{device.path_segment}"
+        assert device.send_request(path, {FAILURE_HEADER: "diverged"}).status == 200
     wait_until(lambda: get_admin_json(connection, "metadata?format=5")["serving"].get("failures"))
 
 
@@ -104,6 +115,13 @@ def test_random_failures_excuse_no_failure_on_a_tenth_of_the_validators(device_c
 def test_repaired_candidate_is_served_despite_random_failures(device_count):
     driver = FlakyDriver(device_count, 0.02, lambda index, n: 0 < n < 10 and not index % 5)
     assert driver.served_versions[1] >= 10 and driver.served_versions[-1] >= 20
+
+
+def test_random_failures_that_begin_late_hold_no_gains():
+    driver = FlakyDriver(500, 0.0, lambda *_: False)
+    driver._random_share = 0.05
+    driver.run_fleet(2 * HOUR, check_in_seconds=5, version_seconds=240)
+    assert driver.metadata.version - driver.metadata.inference_version <= 12
 
 
 def test_failures_that_a_version_has_repaired_excuse_no_later_ones():

@@ -10,8 +10,8 @@ from tests.support.virtual_fleet import VirtualFleet
 class FailingFleet(VirtualFleet):
     """Training moves the weights from 0 to 1. Those above `limit` fail on `harmed_share`.
 
-    A failed job's `outcome` is "refused", "no_loss" or "lost". Any job has it with the probability
-    `random_share`, and `silent_share` of the devices never report a loss.
+    A failed job's `outcome` is "refused", "reported", "no_loss" or "lost". Any job has it with the
+    probability `random_share`, and `silent_share` of the devices never report a loss.
     """
 
     def __init__(
@@ -48,7 +48,7 @@ class FailingFleet(VirtualFleet):
             super().upload_update(index, version, update, loss)
         elif self._outcome == "no_loss":
             super().upload_update(index, version, update, None)
-        elif self._outcome == "refused" and (
-            record := build_refusal_record(self.state, f"meter-{index}", version, self.now_seconds)
-        ):
-            assert self.apply_record(record)
+        elif self._outcome != "lost":
+            job = f"meter-{index}", version if self._outcome == "refused" else None
+            if record := build_refusal_record(self.state, *job, self.now_seconds):
+                assert self.apply_record(record)

@@ -569,7 +569,8 @@ class JobRecord(_Record, frozen=True, tag="job", omit_defaults=True):
     base_version: int
     cohort: str
     can_validate: bool
-    # From format 5 on: the job has ended, and its update or loss was non-finite or too large.
+    # From format 5 on: the job has ended, and a node or the device has refused its result as
+    # non-finite or too large. A device names no job, so `base_version` is then -1.
     is_refused: bool = False
 
 

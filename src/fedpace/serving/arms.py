@@ -58,9 +58,14 @@ def count_probe_failures(
     ]
     huge_count = len(losses) - len(losses and select_plausible_losses(losses))
     refused_count = sum(item.is_refused and not item.has_report for item in invitations)
+    omitted_count = sum(
+        item.observation.training_loss is None and item.usual_loss is not None
+        for item in invitations
+        if item.observation
+    )
     return {
         FailureKind.FAILED_PROBE: FailureCount(
-            refused_count + huge_count, refused_count + len(reports)
+            refused_count + huge_count + omitted_count, refused_count + len(reports)
         ),
         FailureKind.MISSING_LOSS: FailureCount(len(reports) - len(losses), len(reports)),
         FailureKind.LOST_PROBE: count_true(

@@ -46,9 +46,13 @@ def build_job_record(
 
 
 def build_refusal_record(
-    state: LedgerState, device_id: str, base_version: int, now_seconds: float
+    state: LedgerState, device_id: str, base_version: int | None, now_seconds: float
 ) -> JobRecord | None:
-    """Return the record to log, if any, for an upload that is non-finite or too large."""
+    """Return the record to log, if any, for a job whose result is non-finite or too large.
+
+    `base_version` is None for the job that a device reports as diverged.
+    """
+    base_version = -1 if base_version is None else base_version
     record = JobRecord(now_seconds, device_id, base_version, "", False, is_refused=True)
     return record if get_rules(state.metadata).should_log_job(state, record) else None
 

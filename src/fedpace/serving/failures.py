@@ -10,7 +10,7 @@ import math
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from fedpace.serving.state import FailureHistory, FailureKind, ServingGate
+from fedpace.serving.state import INITIAL_LOST_SHARE, FailureHistory, FailureKind, ServingGate
 
 # The share of the devices on which the alternative hypothesis lets the candidate fail. Probes are
 # costly, so for them it rises by the second multiple of the served weights' failure share.
@@ -20,10 +20,12 @@ _ACCEPTED_RATIO, _MAX_RATIO = 0.05, 100.0
 _MIN_SERVED_SHARE = 0.005  # It limits the ratio's factor for one failure to 16.
 _MAX_SERVED_SHARE = 0.8  # Beyond it, too few devices remain for a comparison.
 _MIN_EXPECTED_COUNT = 0.05  # If the served weights explain fewer failures, one is a surplus.
-_SUSPECT_NORMAL_VALUE, _BOUND_NORMAL_VALUE, _WORSE_NORMAL_VALUE = 1.5, 2.0, 2.5
+_FIRST_NORMAL_VALUE, _LOST_NORMAL_VALUE = 1.0, 1.5  # A surplus is suspicious beyond these.
+_BOUND_NORMAL_VALUE, _WORSE_NORMAL_VALUE = 2.0, 3.0
+_LOST_COUNT = 3  # Every fleet loses some jobs, so fewer are not suspicious.
 _WORSE_COUNT = 6  # By chance, so many are all in one of two arms in 1 of 64 trials.
-_SERVED_WINDOW_COUNT, _LEVEL_WINDOW_COUNT = 1024, 256
-MAX_REFUSAL_LEVEL = 0.25  # Further refusals are not logged, which bounds their records' rate.
+_BASELINE_COUNT, _SERVED_WINDOW_COUNT, _JOB_WINDOW_COUNT = 40, 1024, 256
+_MAX_REFUSAL_COUNT = 64  # In that window. Further ones are not logged, which bounds the records.
 
 
 class FailureCount(NamedTuple):
@@ -44,6 +46,10 @@ class FailureCount(NamedTuple):
             self.failed_count + other.failed_count, self.total_count + other.total_count
         )
 
+    def limit_total(self, max_count: float) -> "FailureCount":
+        scale = max_count / max(self.total_count, max_count)
+        return FailureCount(scale * self.failed_count, scale * self.total_count)
+
 
 class FailureTest(NamedTuple):
     """`served` includes the earlier trials, and so does `ratio`, which is 1 without a suspicion."""
@@ -53,6 +59,7 @@ class FailureTest(NamedTuple):
     ratio: float = 1.0
     is_suspect: bool = False
     is_unexplained: bool = False  # The candidate has failures, and the served weights do not.
+    lacks_baseline: bool = False  # Many jobs fail, and too few show whether that is usual.
 
     @property
     def is_worse(self) -> bool:
@@ -62,7 +69,7 @@ class FailureTest(NamedTuple):
 
     @property
     def is_undecided(self) -> bool:
-        return self.is_suspect and self.ratio > _ACCEPTED_RATIO
+        return self.lacks_baseline or (self.is_suspect and self.ratio > _ACCEPTED_RATIO)
 
 
 def count_true(flags: Iterable[bool]) -> FailureCount:
@@ -71,24 +78,33 @@ def count_true(flags: Iterable[bool]) -> FailureCount:
 
 
 def compare_failures(
-    gate: ServingGate, kind: FailureKind, served: FailureCount, candidate: FailureCount
+    gate: ServingGate,
+    kind: FailureKind,
+    served: FailureCount,
+    candidate: FailureCount,
+    usual_share: float = 0.0,
 ) -> FailureTest:
-    """`served` and `candidate` are the counts of the open trial."""
+    """`served` and `candidate` are the open trial's. `usual_share` is known to be harmless."""
     history = gate.failures.get(kind) or FailureHistory()
-    served = served.add_count(FailureCount(*history.served))
+    # Mixed firmware omits many losses, and only the served weights show how many.
+    is_first = kind == FailureKind.MISSING_LOSS and history.served[1] < _BASELINE_COUNT
+    is_mixed = FailureCount(*history.jobs).share > 2 * _HARMED_SHARE
+    served = _pool_counts(FailureCount(*history.served), served)
     if served.share > _MAX_SERVED_SHARE:
         return FailureTest(served, candidate)
-    if kind == FailureKind.LOST_PROBE:  # Every fleet loses some jobs.
-        has_surplus = _is_share_higher(candidate, served, _SUSPECT_NORMAL_VALUE)
+    if kind == FailureKind.LOST_PROBE:
+        has_surplus = candidate.failed_count >= _LOST_COUNT and _is_share_higher(
+            candidate, served, _LOST_NORMAL_VALUE
+        )
     else:
-        share = max(0.0, served.share - _BOUND_NORMAL_VALUE * math.sqrt(served.variance))
-        deviation = math.sqrt(candidate.total_count * share * (1 - share))
-        max_count = share * candidate.total_count + _SUSPECT_NORMAL_VALUE * deviation
-        # Reports are cheap, and a small sample of them shows no surplus by itself.
-        max_count = 0.0 if kind == FailureKind.NON_FINITE_REPORT else max_count
-        has_surplus = candidate.failed_count > max_count
-    if not (has_surplus or history.ratio != 1 or _is_level_high(kind, history.level, served)):
-        return FailureTest(served, candidate)
+        deviation = math.sqrt(candidate.total_count * usual_share * (1 - usual_share))
+        surplus = candidate.failed_count - usual_share * candidate.total_count
+        has_surplus = surplus > _WORSE_NORMAL_VALUE * deviation
+    if is_first and is_mixed and served.total_count >= _BASELINE_COUNT:
+        has_surplus |= _is_share_higher(candidate, served, _FIRST_NORMAL_VALUE)
+    if not (has_surplus or _is_suspect(kind, history, served)):
+        lacks_baseline = is_first and is_mixed and served.total_count < _BASELINE_COUNT
+        return FailureTest(served, candidate, lacks_baseline=lacks_baseline)
     is_unexplained = (
         kind != FailureKind.LOST_PROBE
         and candidate.failed_count > 0
@@ -109,41 +125,48 @@ def record_tests(
     for kind, test in tests.items():
         history, served = gate.failures.setdefault(kind, FailureHistory()), test.served
         if is_accepted:  # Failures that the candidate has repaired must not excuse later ones.
-            is_repaired = _is_share_higher(served, test.candidate, _BOUND_NORMAL_VALUE)
-            served = test.candidate if is_repaired else served.add_count(test.candidate)
-        scale = _SERVED_WINDOW_COUNT / max(served.total_count, _SERVED_WINDOW_COUNT)
-        history.served = scale * served.failed_count, scale * served.total_count
+            served = _pool_counts(served, test.candidate)
+        history.served = served.limit_total(_SERVED_WINDOW_COUNT)[:]
         # A small fleet needs several trials to rule out a surplus.
         least_ratio = _ACCEPTED_RATIO if is_decisive and test.is_undecided else 1.0
         history.ratio = 1.0 if is_accepted else max(least_ratio, min(test.ratio, _MAX_RATIO))
 
 
 def record_jobs(gate: ServingGate, kind: FailureKind, count: FailureCount) -> None:
-    """Add ordinary jobs to the level. Their weights are close to those of the next candidate."""
-    if count.failed_count or kind in gate.failures:
-        history = gate.failures.setdefault(kind, FailureHistory())
-        weight = count.total_count / (count.total_count + _LEVEL_WINDOW_COUNT)
-        history.level += weight * (count.share - history.level)
+    """Count ordinary jobs, whose weights are close to those of the next candidate."""
+    history = gate.failures.setdefault(kind, FailureHistory())
+    history.jobs = count.add_count(FailureCount(*history.jobs)).limit_total(_JOB_WINDOW_COUNT)[:]
 
 
-def get_failure_level(gate: ServingGate, kind: FailureKind) -> float:
-    return gate.failures[kind].level if kind in gate.failures else 0.0
+def can_count_refusal(gate: ServingGate) -> bool:
+    history = gate.failures.get(FailureKind.FAILED_PROBE)
+    return history is None or history.jobs[0] < _MAX_REFUSAL_COUNT
 
 
 def are_jobs_failing(gate: ServingGate) -> bool:
     """Return whether the next candidate may fail on more devices than the served weights do."""
     return any(
-        history.ratio != 1 or _is_level_high(kind, history.level, FailureCount(*history.served))
+        _is_suspect(kind, history, FailureCount(*history.served))
         for kind, history in gate.failures.items()
         if kind != FailureKind.NON_FINITE_REPORT
     )
 
 
-def _is_level_high(kind: FailureKind, level: float, served: FailureCount) -> bool:
-    if kind == FailureKind.FAILED_PROBE and level >= MAX_REFUSAL_LEVEL / 2:
-        return True  # The level may omit refusals.
-    jobs = FailureCount(2 * _LEVEL_WINDOW_COUNT * level, 2 * _LEVEL_WINDOW_COUNT)
-    return level - served.share > _BOUND_NORMAL_VALUE * math.sqrt(jobs.variance + served.variance)
+def _is_suspect(kind: FailureKind, history: FailureHistory, served: FailureCount) -> bool:
+    """Return whether earlier trials or the ordinary jobs suggest a surplus."""
+    jobs = FailureCount(*history.jobs)
+    if kind == FailureKind.FAILED_PROBE and jobs.failed_count >= _MAX_REFUSAL_COUNT / 2:
+        return True  # The count may omit refusals.
+    # An exponential mean over n values has the variance of a plain mean of 2 n.
+    error = math.sqrt(jobs.variance / 2 + served.variance)
+    return history.ratio != 1 or jobs.share - served.share > _BOUND_NORMAL_VALUE * error
+
+
+def _pool_counts(earlier: FailureCount, latest: FailureCount) -> FailureCount:
+    """Other firmware or other weights can change the share, which outdates `earlier`."""
+    pairs = (earlier, latest), (latest, earlier)
+    has_changed = any(_is_share_higher(*pair, _BOUND_NORMAL_VALUE) for pair in pairs)
+    return latest if has_changed else earlier.add_count(latest)
 
 
 def _is_share_higher(first: FailureCount, second: FailureCount, normal_value: float) -> bool:
@@ -158,7 +181,8 @@ def _compute_ratio(
     kind: FailureKind, served_share: float, candidate: FailureCount, earlier_ratio: float
 ) -> float:
     """Return the likelihood of a surplus over that of none. Only products are bit-exact."""
-    share, harmed_share = max(served_share, _MIN_SERVED_SHARE), _HARMED_SHARE
+    min_share = INITIAL_LOST_SHARE if kind == FailureKind.LOST_PROBE else _MIN_SERVED_SHARE
+    share, harmed_share = max(served_share, min_share), _HARMED_SHARE
     if kind != FailureKind.NON_FINITE_REPORT:
         harmed_share += _PROBE_NOISE_RATIO * share
     failure_factor = 1 + harmed_share * (1 - share) / share

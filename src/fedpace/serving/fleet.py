@@ -14,7 +14,7 @@ from fedpace.serving.state import SlowClasses
 
 # A trial must hear from the devices with this share of the longest gaps between jobs.
 _RARE_SHARE = 0.05
-_OFFLINE_GAP_RATIO = 3.0
+OFFLINE_GAP_RATIO = 3.0
 # Slow devices are alike if no clusters have a deficit of them, or of the others, with this score.
 _MIN_SLOW_COUNT, _DEFICIT_RATIO, _MAX_DEFICIT_SCORE = 40, 0.6, 2.0
 _DELAY_QUANTILES = (0.15, 0.5, 0.8, 0.95)
@@ -41,6 +41,7 @@ class FleetView(NamedTuple):
     median_gap_seconds: float = 0.0
     online_validator_count: int = 0  # Without the overdue ones that have never uploaded.
     sampling_ratio: int = 1  # The fleet's devices per device of the panel.
+    listed_validator_count: int = 0  # The online ones of `validator_contacts.py`.
 
 
 def describe_fleet(census: Census, now_seconds: float, max_gap_seconds: float) -> FleetView:
@@ -49,7 +50,7 @@ def describe_fleet(census: Census, now_seconds: float, max_gap_seconds: float) -
     # Before a device's second update, the time so far is a lower bound on its gap.
     has_gap = rows["gap_seconds"] > 0
     gaps = np.where(has_gap, rows["gap_seconds"], np.maximum(ages, rows["delay_seconds"]))
-    is_online = ages <= np.where(has_gap, _OFFLINE_GAP_RATIO * gaps, max_gap_seconds)
+    is_online = ages <= np.where(has_gap, OFFLINE_GAP_RATIO * gaps, max_gap_seconds)
     gaps = np.minimum(gaps[is_online], max_gap_seconds)
     # Half of the quantile also covers the jitter of those devices' check-ins.
     long_gap_seconds = _compute_quantiles(gaps, [1 - _RARE_SHARE])[0] / 2

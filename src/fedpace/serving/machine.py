@@ -3,6 +3,7 @@
 import math
 
 import numpy as np
+from numpy.typing import NDArray
 
 from fedpace.ledger.devices import compute_device_key
 from fedpace.ledger.records import (
@@ -33,9 +34,11 @@ from fedpace.serving.state import (
     Invitation,
     LossLevel,
     Observation,
+    ServingGate,
     get_invitation_key,
     get_probe_key,
 )
+from fedpace.serving.validator_contacts import record_contact
 
 _USUAL_SAMPLE_COUNT = 16  # A validation of fewer rows is classified by the time of this many.
 # In a larger fleet, few of the probes go to devices whose usual loss would be recent.
@@ -196,6 +199,7 @@ def apply_request(state: LedgerState, record: ValidationRequestRecord) -> bool:
         return False
     metadata.time_seconds, gate.silence_seconds = now_seconds, gate.silence_seconds or 0.0
     _record_profile(metadata, device_id, cohort, True, has_job=is_format_4(metadata))
+    record_contact(metadata, device_id)
     if gate.trial and (lost := requests.find_lost_invitation(gate.trial, device_id)):
         lost.is_lost, gate.trial.review_time_seconds = True, now_seconds
     trials.review_trial_if_due(state, Evidence.VALIDATION)
@@ -292,12 +296,10 @@ def _record_updates(state: LedgerState, record: PublicationRecord, rows: Rows) -
     if record.probe_slopes:  # A logged probe was charged at its start.
         is_charged[_record_probes(state, applied, record.probe_slopes)] = False
     budget.charge_updates(gate, int(is_counted.sum()), int(is_charged.sum()))
-    reported = applied[~is_probe & np.isfinite(applied["training_loss"])]
+    has_loss = np.isfinite(applied["training_loss"])
+    reported = applied[~is_probe & has_loss]
     if not is_format_4(state.metadata):
-        count = len(applied) - len(record.probe_slopes)
-        failures.record_jobs(gate, FailureKind.FAILED_PROBE, failures.FailureCount(0, count))
-        missing = failures.FailureCount(count - len(reported), count)
-        failures.record_jobs(gate, FailureKind.MISSING_LOSS, missing)
+        _record_missing_losses(gate, applied["device_index"][~is_probe & ~has_loss], len(reported))
     reports = reported[["base_version", "delay_seconds", "training_loss"]].tolist()
     loss_review.record_reports(state.metadata, reports)
     if len(state.devices) > _MAX_USUAL_LOSS_COUNT:
@@ -306,6 +308,19 @@ def _record_updates(state: LedgerState, record: PublicationRecord, rows: Rows) -
     for index, loss in reported[["device_index", "training_loss"]].tolist():
         usual = gate.usual_losses.get(index, loss := limit_loss(loss))
         gate.usual_losses[index] = usual + (loss - usual) / _USUAL_LOSS_WINDOW
+
+
+def _record_missing_losses(
+    gate: ServingGate, device_indexes: NDArray[np.integer], loss_count: int
+) -> None:
+    """`device_indexes` are of the ordinary updates without a loss, and `loss_count` have one."""
+    indexes = device_indexes.tolist() if gate.usual_losses else []
+    for kind, failed_count in (
+        (FailureKind.MISSING_LOSS, len(device_indexes)),
+        (FailureKind.FAILED_PROBE, sum(index in gate.usual_losses for index in indexes)),
+    ):
+        count = failures.FailureCount(failed_count, len(device_indexes) + loss_count)
+        failures.record_jobs(gate, kind, count)
 
 
 def _record_probes(

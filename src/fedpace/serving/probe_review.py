@@ -167,8 +167,11 @@ class ProbeReviewer(Reviewer):
             count_probe_failures([item for item in invitations if item.arm == arm], end_seconds)
             for arm in (SERVED_ARM, CANDIDATE_ARM)
         )
+        shares = {FailureKind.MISSING_LOSS: max(0.0, 1 - self._fleet.loss_share)}
         return {
-            kind: compare_failures(self._gate, kind, served[kind], candidate[kind])
+            kind: compare_failures(
+                self._gate, kind, served[kind], candidate[kind], shares.get(kind, 0.0)
+            )
             for kind in served
         }
 

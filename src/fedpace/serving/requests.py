@@ -19,12 +19,12 @@ from fedpace.serving.formats import is_format_4
 from fedpace.serving.loss_level import has_training_diverged
 from fedpace.serving.state import (
     Comparison,
-    FailureKind,
     Invitation,
     ServingGate,
     get_invitation_key,
     get_probe_key,
 )
+from fedpace.serving.validator_contacts import needs_contact
 
 MAX_INVITATION_COUNT = 2048  # Per trial.
 # Unanswered requests to an awaited cohort. A large, slow one would otherwise spend the budget.
@@ -150,6 +150,8 @@ def should_log_validator(
         metadata, device_id, cohort, True, has_job=False
     ):
         return True
+    if needs_contact(metadata, device_id, now_seconds):
+        return True
     if (trial := gate.get_trial(Evidence.VALIDATION)) is None:
         is_next = gate.next_evidence == Evidence.VALIDATION
         return is_next and can_start_trial(metadata, Evidence.VALIDATION, now_seconds)
@@ -207,21 +209,27 @@ def should_log_job(state: LedgerState, record: JobRecord) -> bool:
 
 
 def _should_log_refusal(state: LedgerState, record: JobRecord) -> bool:
-    metadata, entry = state.metadata, state.find_shared_entry(record.base_version)
-    if is_format_4(metadata) or entry is None or not can_probe(metadata):
+    metadata, gate = state.metadata, state.metadata.serving
+    if is_format_4(metadata) or not can_probe(metadata):
         return False
-    if entry.probe is not None:
-        return find_unanswered_probe(state, record) is not None
-    gate = metadata.serving
-    level = failures.get_failure_level(gate, FailureKind.FAILED_PROBE)
-    return record.base_version > gate.diverged_version and level < failures.MAX_REFUSAL_LEVEL
+    if find_unanswered_probe(state, record) is not None:
+        return True
+    entry = state.find_shared_entry(record.base_version)
+    is_ordinary = (
+        entry is not None and entry.probe is None and entry.version > gate.diverged_version
+    )
+    return (is_ordinary or record.base_version < 0) and failures.can_count_refusal(gate)
 
 
 def find_unanswered_probe(state: LedgerState, record: JobRecord) -> Invitation | None:
-    """Return the job's invitation to the open trial, unless its upload's outcome is known."""
-    trial = state.metadata.serving.get_trial(Evidence.PROBES)
-    key = get_probe_key(record.base_version, record.device_id)
-    invitation = trial.invitations.get(key) if trial else None
+    """Return the job's invitation to the open trial, unless its outcome is known."""
+    if (trial := state.metadata.serving.get_trial(Evidence.PROBES)) is None:
+        return None
+    invitation = trial.invitations.get(get_probe_key(record.base_version, record.device_id))
+    if record.base_version < 0:
+        items = reversed(trial.invitations.values())
+        invitation = next((item for item in items if item.device_id == record.device_id), None)
+        invitation = None if invitation and invitation.is_lost else invitation
     return None if not invitation or invitation.has_report or invitation.is_refused else invitation
 
 

@@ -174,18 +174,18 @@ class Reviewer(abc.ABC):
         if trial.is_confirmation:  # Probes have covered the fleet.
             unsampled_count = _UNSAMPLED_COUNT * fleet.sampling_ratio * (fleet.sampling_ratio > 1)
             count = fleet.sampling_ratio * fleet.validator_count + unsampled_count
-            is_known, least_count = True, max(1, count)
+            is_known, least_count = True, max(1, count, fleet.listed_validator_count)
         # Without the device that has refused, the others' reports would overrule it.
-        self._needs_all = (
-            trial.is_confirmation and gate.have_validators_refused and fleet.sampling_ratio == 1
-        )
+        self._needs_all = trial.is_confirmation and gate.have_validators_refused
         is_idle = now_seconds - last_seconds > ABSENCE_RATIO * settings.report_timeout_seconds
-        if trial.is_confirmation and fleet.sampling_ratio == 1:
-            is_idle = is_idle and len(trial.invitations) >= fleet.online_validator_count
+        is_sampled = fleet.sampling_ratio > 1
+        if trial.is_confirmation:
+            count = fleet.listed_validator_count if is_sampled else fleet.online_validator_count
+            is_idle = is_idle and len(trial.invitations) >= count
         self._has_asked_all = self._is_validation and (
             (is_known and len(trial.invitations) >= least_count)
             or self._is_expired
-            or (is_idle and not self._needs_all)
+            or (is_idle and (is_sampled or not self._needs_all))
         )
         self._review = Review(
             slope_scale=gate.slope_scale,
@@ -225,8 +225,10 @@ class Reviewer(abc.ABC):
         count = len(sample.responses)
         if self._has_asked_all and sample.is_settled:
             quorum_count = 1 if trial.is_confirmation else _QUORUM_COUNT
-            quorum_count = fleet.validator_count if self._needs_all else quorum_count
-            if count >= max(1, min(quorum_count, fleet.known_validator_count)):
+            quorum_count = min(quorum_count, fleet.known_validator_count)
+            if self._needs_all:
+                quorum_count = max(fleet.validator_count, fleet.listed_validator_count)
+            if count >= max(1, quorum_count):
                 return True
             review.reason = DecisionReason.TOO_FEW_REPORTS
         elif count < self._required_count:

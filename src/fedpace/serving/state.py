@@ -211,17 +211,22 @@ class LossLevel(StoredState):
 
 class FailureKind(enum.StrEnum):
     NON_FINITE_REPORT = "non_finite_report"
-    FAILED_PROBE = "failed_probe"  # It was refused, or its loss is huge.
-    MISSING_LOSS = "missing_loss"  # Firmware may omit a non-finite loss.
+    FAILED_PROBE = "failed_probe"  # It was refused, or its loss is huge or unexpectedly missing.
+    MISSING_LOSS = "missing_loss"  # Firmware may omit a non-finite loss, or every loss.
     LOST_PROBE = "lost_probe"
 
 
 class FailureHistory(StoredState):
     """One kind of failure across trials; see `failures.py`."""
 
-    served: tuple[float, float] = (0.0, 0.0)  # The served weights' failed and total count.
     ratio: float = 1.0  # The likelihood ratio for a surplus, since the last acceptance.
-    level: float = 0.0  # The moving share of the ordinary jobs that fail.
+    served: tuple[float, float] = (0.0, 0.0)  # The served weights' failed and total count.
+    jobs: tuple[float, float] = (0.0, 0.0)  # The same counts of the latest ordinary jobs.
+
+
+class ValidatorContact(StoredState, array_like=True):
+    time_seconds: float
+    gap_seconds: float  # Since the previous one, or 0.
 
 
 class QueuedCandidate(StoredState):
@@ -284,6 +289,7 @@ class ServingGate(GateBase):
 
     # The validators' silence, without downtime. None: no device has announced validation.
     silence_seconds: float | None = None
+    validator_contacts: dict[str, ValidatorContact] = {}  # By device_id.
     has_reports: bool = False
     has_found_harm: bool = False  # In the last trial with a result.
     have_validators_refused: bool = False  # The same for the last validation. Probes keep it.

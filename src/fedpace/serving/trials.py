@@ -43,6 +43,7 @@ from fedpace.serving.state import (
     TrialSummary,
 )
 from fedpace.serving.validation_review import ValidationReviewer
+from fedpace.serving.validator_contacts import count_online_validators, remove_silent_validators
 
 _MAX_LATE_INVITATION_COUNT = 1024
 _LOST_SHARE_PRIOR_COUNT, _LOST_SHARE_WINDOW = 32, 128  # Requests.
@@ -82,6 +83,7 @@ def _start_trial(metadata: Metadata, evidence: Evidence, candidate: Candidate) -
     gate.groups = {
         name: item for name, item in gate.groups.items() if item.time_seconds >= oldest_seconds
     }
+    remove_silent_validators(metadata)
     limits = get_request_limits(gate, evidence, budget.start_trial(gate, evidence, now_seconds))
     gate.trial = Comparison(
         gate.trial_count,
@@ -110,7 +112,11 @@ def review_trial_if_due(state: LedgerState, evidence: Evidence) -> None:
     for invitation in trial.invitations.values():
         if invitation.observation is None and not invitation.is_lost:
             invitation.is_lost = _is_lost(state, evidence, invitation)
-    fleet = describe_fleet(metadata.census, now_seconds, requests.get_max_gap_seconds(metadata))
+    max_gap_seconds = requests.get_max_gap_seconds(metadata)
+    fleet = describe_fleet(metadata.census, now_seconds, max_gap_seconds)
+    if trial.is_confirmation and fleet.sampling_ratio > 1:
+        count = count_online_validators(gate, now_seconds, max_gap_seconds)
+        fleet = fleet._replace(listed_validator_count=count)
     trial.slow_classes = fleet.slow_classes if evidence == Evidence.PROBES else None
     if evidence == Evidence.PROBES and not is_format_4(metadata):
         trial.median_gap_seconds = fleet.median_gap_seconds

@@ -13,7 +13,9 @@ from fedpace.protocol.messages import FAILED_VERSION_HEADER, FailureCode, parse_
 from fedpace.rollout.membership import find_release
 from fedpace.runtime.tasks import start_supervised_task
 from fedpace.server.replica.broadcast import Broadcast
+from fedpace.server.replica.deferred_jobs import DeferredJobs
 from fedpace.server.services import Services
+from fedpace.serving.check_ins import build_refusal_record
 from fedpace.transport.http.messages import parse_integer
 
 # Twice a fleet of 120,000, in about 17 MB. Beyond it, every device counts as offered.
@@ -35,6 +37,7 @@ class FailureReports:
         self._query_members: Callable[[_Query], Awaitable[dict[str, list[int] | None]]] | None = (
             None
         )
+        self._diverged_jobs = DeferredJobs(self._replica)
         self._member_names = set(self._replica.state.members)  # Any may have offered the release.
         self._unresolved_keys: dict[int, set[int]] = {}  # By the release's version.
         self._query_task: asyncio.Task[None] | None = None
@@ -71,6 +74,10 @@ class FailureReports:
         if codes != {FailureCode.INFERENCE}:
             now_seconds = self._replica.clock.get_time()
             activity.failed_jobs.record_failure(state.metadata, device_id, now_seconds)
+        if FailureCode.DIVERGED in codes and (
+            record := build_refusal_record(state, device_id, None, self._replica.clock.get_time())
+        ):
+            self._diverged_jobs.add_record(record)
         key, is_other_version = compute_device_key(device_id), False
         if FailureCode.INFERENCE in codes and (release := find_release(state, key)):
             version = release.offer.version
