@@ -64,6 +64,7 @@ class ReplicaChecker:
         self._loss_times: dict[Extent, float] = {}
         self._retry_seconds, self._retry_time = 0.0, math.inf
         self._had_free_space = True
+        self._fetch_seconds = 0.0  # Of the current walk.
         # The first walk covers the records that were applied while catching up.
         store.repair_queue.clear()
         self._observed_state = ledger.state
@@ -105,6 +106,7 @@ class ReplicaChecker:
             await self._retention.refresh_manifest()
         status.is_repairing |= queue.needs_scan  # A retry of lost extents repairs nothing.
         queue.needs_scan, self._retry_time = False, start_time
+        self._fetch_seconds = 0.0
         failure_count = await self._walk_history()
         duration_seconds = time.monotonic() - start_time
         status.missing_count = failure_count - status.lost_count
@@ -116,7 +118,8 @@ class ReplicaChecker:
             self._retry_time = time.monotonic() + max(self._retry_seconds, duration_seconds)
         else:
             self._retry_seconds, self._retry_time = 0.0, math.inf
-        return max(1.0, min(duration_seconds, _MAX_RETRY_SECONDS))
+        # The pause bounds the cost of reading, and a slow link must not prolong it.
+        return max(1.0, min(duration_seconds - self._fetch_seconds, _MAX_RETRY_SECONDS))
 
     async def scrub_history(self) -> float:
         status, start_time = self._store.status, time.monotonic()
@@ -234,7 +237,9 @@ class ReplicaChecker:
         # Added before the writes, so that the forecast sees no peak.
         space = self._store.locations.disk.space
         space.restored_bytes += sum(extent.length for extent in needed)
+        start_time = time.monotonic()
         failures = await self._repair_extents(needed)
+        self._fetch_seconds += time.monotonic() - start_time
         space.restored_bytes -= sum(extent.length for extent in failures)
         return failures
 

@@ -24,8 +24,8 @@ from fedpace.server.publication.holder_selection import (
     select_holders,
 )
 
-# A call is late after the base, twice the median of recent calls, and the time for its bytes. The
-# median keeps nodes that are all short of CPU from repeating each other's work.
+# A call is late after the base, twice the median of recent calls to peers, and the time for its
+# bytes. The median keeps nodes that are all short of CPU or bandwidth from repeating their work.
 _BASE_HEDGE_SECONDS = 1.0
 _RECENT_CALL_COUNT = 9
 # The rate for those bytes: this, or a fraction of that of the step's fastest call so far.
@@ -239,7 +239,8 @@ class SumScheduler:
         partial_totals, unreadable_sequences = result
         totals += partial_totals.reshape(totals.shape)
         summed_sequences = call.sequences.difference(unreadable_sequences)
-        self._recent_seconds.append(now - call.start_time)
+        if call.holder != self._local_name:  # It shows nothing of the links.
+            self._recent_seconds.append(now - call.start_time)
         self._delays.add_call(call.holder, now - call.start_time, call.byte_count, now)
         for other_future, other in list(calls.items()):
             if not summed_sequences.isdisjoint(other.sequences):
