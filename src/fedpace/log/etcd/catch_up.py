@@ -1,20 +1,24 @@
 """Brings this node's member up to date from a running cluster, before it serves clients."""
 
 import asyncio
+import contextlib
 import math
 import time
 from collections.abc import Callable
 from functools import partial
+from typing import NoReturn
 
 import structlog
 
 from fedpace.errors import CorruptionError, UnavailableError
 from fedpace.ledger.records import Member
 from fedpace.log.etcd import keyspace, membership, wal
+from fedpace.log.etcd.failover import start_task
 from fedpace.log.etcd.gate_client import GateClient
 from fedpace.log.etcd.gateway import Gateway, get_peer_url
 from fedpace.log.etcd.member import LocalMember
 from fedpace.log.etcd.process import InitialCluster, read_etcd_release
+from fedpace.log.etcd.streams import close_streams
 from fedpace.log.etcd.threads import run_to_completion
 from fedpace.log.etcd.verification import verify_records
 from fedpace.log.etcd.voter_changes import Membership, VoterChanges
@@ -27,6 +31,7 @@ _logger = structlog.get_logger()
 _ANNOUNCEMENT_SECONDS = 0.5
 # After a longer transfer, the entries that were committed meanwhile are a transfer of their own.
 _MAX_FINAL_ROUND_SECONDS = 5.0
+_INDEX_POLL_SECONDS, _STALLED_POLL_COUNT = 0.5, 4
 
 
 class CatchUp:
@@ -99,6 +104,25 @@ class CatchUp:
                 return
             previous_seconds, raft_index = seconds, await self._read_raft_index(source)
 
+    async def _drop_repeated_entries(self, member_id: int, others: list[Member]) -> NoReturn:
+        """Empty the leader's queue for this learner whenever its applied index stops advancing.
+
+        Until a learner has acknowledged a message of up to 1 MB, the leader queues it again at each
+        heartbeat. On a slow link, newer entries would wait behind dozens of those copies. It acts
+        once for each index, so that a message that is only slow still arrives.
+        """
+        applied_index, unchanged_count = 0, 0
+        while True:
+            await asyncio.sleep(_INDEX_POLL_SECONDS)
+            if self._member.process is None:  # It is being restarted.
+                continue
+            with contextlib.suppress(UnavailableError):
+                index = await self._member.read_applied_index()
+                unchanged_count = (unchanged_count + 1) * (index == applied_index)
+                applied_index = index
+                if applied_index and unchanged_count == _STALLED_POLL_COUNT:
+                    await close_streams(self._gateway, others, member_id)
+
     async def _read_raft_index(self, source: Member) -> int:
         """On a full link a single request may time out, which must not discard the transfer."""
         read_status = partial(membership.read_member_status, self._gateway, source)
@@ -124,10 +148,14 @@ class CatchUp:
         await member.start_empty(initial_cluster)
         member.is_unchecked_learner = True
         reach_failpoint("gate.after_learner_start")
-        await self._receive_entries(others[0], status.raft_index)
-        await self._wait_until_serving()
-        self._record_progress()
-        await member.verify_received_data(others)
+        dropping_task = start_task(self._drop_repeated_entries(member_id, others))
+        try:
+            await self._receive_entries(others[0], status.raft_index)
+            await self._wait_until_serving()
+            self._record_progress()
+            await member.verify_received_data(others)
+        finally:
+            dropping_task.cancel()
         member.is_unchecked_learner = False
         self._record_progress()
         await run_to_completion(member.directory.synchronize_entries)

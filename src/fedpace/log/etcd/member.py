@@ -140,10 +140,12 @@ class LocalMember:
             self._highest_position = position
             self.record_progress()
 
+    async def read_applied_index(self) -> int:
+        return await membership.read_applied_index(self._gateway, await self._find_metrics_url())
+
     async def wait_for_index(self, raft_index: int) -> None:
         async def check_index() -> None:
-            url = await self._find_metrics_url()
-            applied_index = await membership.read_applied_index(self._gateway, url)
+            applied_index = await self.read_applied_index()
             await self._observe_progress(applied_index)
             if applied_index < raft_index:
                 raise UnavailableError(f"etcd has not applied raft_index={raft_index}")
