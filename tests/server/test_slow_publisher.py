@@ -45,6 +45,11 @@ class Holders:
         self.is_disk_working.wait()
         return self.coordinator.contents[extent]
 
+    async def read_from_node(self, name, extent):
+        if not self.is_peer_working:
+            raise UnavailableError("the peer failed")
+        return self.coordinator.contents[extent]
+
     async def call_with_buffers(self, member, name, parts, timeout_seconds, progress):
         self.peer_call_count += 1
         if not self.is_peer_working:
@@ -92,6 +97,18 @@ async def test_peer_sums_the_share_of_a_hung_local_disk(check_totals, holders):
     holders.is_disk_working.set()
     await asyncio.get_running_loop().shutdown_default_executor()
     assert holders.local_read_count == 1
+
+
+@pytest.mark.parametrize("is_peer_working", [True, False])
+async def test_publisher_fetches_a_share_that_is_smaller_than_the_totals(
+    check_totals, holders, monkeypatch, is_peer_working
+):
+    monkeypatch.setattr(summation, "_MINIMUM_SAVED_BYTES", 0)
+    holders.is_peer_working = is_peer_working
+    holders.is_disk_working.set()
+    await check_totals()
+    assert holders.peer_call_count == 0
+    assert holders.local_read_count >= (2 if is_peer_working else 4)
 
 
 async def test_slow_local_disk_is_awaited_when_no_peer_can_sum(check_totals, holders):

@@ -71,13 +71,24 @@ async def test_transfers_use_the_link_and_keep_its_queue_short(
 @pytest.mark.parametrize("minimum_rate", [0, 4e6])
 async def test_devices_leave_transfers_their_minimum_and_an_idle_link_all(minimum_rate):
     link = SimulatedLink(12e6, minimum_rate=minimum_rate)
-    link.other_delay_seconds = 0.04
-    await link.measure_traffic(5)
-    rate, _ = await link.measure_traffic(10)
+    for _ in range(3):  # The devices' window lets the queue drain now and then.
+        link.other_delay_seconds = 0.04
+        await link.measure_traffic(2)
+        rate, _ = await link.measure_traffic(2.5)
+        link.other_delay_seconds = 0.0
+        await link.measure_traffic(0.2)
     assert 0.8 * minimum_rate + 1e5 < rate < 1.3 * minimum_rate + 3e5
-    link.other_delay_seconds = 0.0
     await link.measure_traffic(3)
     assert (await link.measure_traffic(3))[0] > 9e6
+
+
+async def test_longer_route_throttles_transfers_only_briefly():
+    link = SimulatedLink(12e6)
+    link.other_delay_seconds = 0.08
+    await link.measure_traffic(10)
+    rate, delay_seconds = await link.measure_traffic(5)
+    assert rate > 7e6
+    assert delay_seconds < 0.08
 
 
 @pytest.mark.parametrize(

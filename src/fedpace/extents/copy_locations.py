@@ -30,6 +30,10 @@ class CopyLocations:
             raise UnavailableError(f"node={name} is not a member")
         return self.placement.members[name]
 
+    def list_present_peers(self) -> list[Member]:
+        names = sorted(self.placement.present_nodes - {self.node_name})
+        return [self.placement.members[name] for name in names]
+
     def is_holder(self, extent: ByteRange) -> bool:
         return self.node_name in self.placement.get_holders(extent)
 

@@ -23,7 +23,7 @@ from fedpace.extents.placement import COPY_COUNT, Placement
 from fedpace.extents.reader import ExtentReader
 from fedpace.extents.remote import RemoteDisks, add_handlers
 from fedpace.extents.repair import Repairer, RepairQueue
-from fedpace.extents.runs import Span, StoredRanges, split_into_reads
+from fedpace.extents.runs import Span, StoredRanges, extract_verified_extents, split_into_reads
 from fedpace.extents.space import DiskFullError
 from fedpace.extents.writer import ExtentWriter
 from fedpace.ledger.records import Extent, Member
@@ -119,6 +119,12 @@ class ExtentStore:
         otherwise UnavailableError.
         """
         return await self._reader.read(extent)
+
+    async def read_from_node(self, name: str, extent: Extent) -> memoryview | None:
+        """Return one peer's verified copy of a small extent, or None if it has no good one."""
+        member = self.locations.get_member(name)
+        data = await self.locations.peers.read_range(member, extent, 0, extent.length)
+        return extract_verified_extents([extent], data).get(extent)
 
     async def search_extent(self, extent: Extent) -> memoryview | None:
         """Read here and through every other voter, which may reach other holders."""

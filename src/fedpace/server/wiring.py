@@ -190,6 +190,8 @@ def start_services(
         broadcast.is_slow = lambda: leadership.slowness.is_slow
         group.create_task(slowness.run())
         group.create_task(LinkProbe(link, partial(_list_probed_peers, store)).run())
+        background = store.locations.peers.background
+        group.create_task(background.probe_idle_paths(store.locations.list_present_peers))
     send_monitor = storage.peer_client.send_monitor if storage.peer_client else None
     link_signal = LinkSignal(link, send_monitor)
     group.create_task(link_signal.control_windows(front_end.window, store.background_window))

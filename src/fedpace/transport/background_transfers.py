@@ -6,20 +6,17 @@ The node's own signal misses a full link at the other end, so each path in use i
 import asyncio
 import math
 import time
-from collections.abc import Awaitable, Callable, Iterator
+from collections.abc import Awaitable, Callable, Iterator, Sequence
 from contextlib import contextmanager
 from contextvars import ContextVar
+from typing import NoReturn
 
 from fedpace.ledger.records import Member
 from fedpace.transport.background_window import BackgroundWindow
-from fedpace.transport.link_probe import (
-    MAX_AGE_SECONDS,
-    TARGET_DELAY_SECONDS,
-    LinkProbe,
-    LinkState,
-)
+from fedpace.transport.link_probe import TARGET_DELAY_SECONDS, ProbedPeer
 
 _POLL_SECONDS = 0.05
+_IDLE_PROBE_SECONDS = 1.0  # For all paths together.
 _LINGER_SECONDS = 1.0  # A path is probed for this long after its last transfer.
 
 _background_end_time = ContextVar("background_end_time", default=-math.inf)
@@ -44,8 +41,11 @@ def is_in_background() -> bool:
 
 class _Path:
     def __init__(self, member: Member, get_minimum_rate: Callable[[], float]) -> None:
-        self.window, self.state = BackgroundWindow(get_minimum_rate), LinkState()
-        self.probe = LinkProbe(self.state, lambda: [member])
+        self.window, self.peer = BackgroundWindow(get_minimum_rate), ProbedPeer(member)
+
+    async def probe_delay(self) -> None:
+        if (seconds := await self.peer.measure_round_trip()) is not None:
+            self.peer.path.add_sample(time.monotonic(), seconds)
 
 
 class BackgroundTransfers:
@@ -56,9 +56,16 @@ class BackgroundTransfers:
         self._control_tasks: dict[Member, asyncio.Task[None]] = {}
 
     def get_window(self, member: Member) -> BackgroundWindow:
-        if member not in self._paths:
-            self._paths[member] = _Path(member, self._compute_minimum_path_rate)
-        return self._paths[member].window
+        return self._get_path(member).window
+
+    async def probe_idle_paths(self, list_members: Callable[[], Sequence[Member]]) -> NoReturn:
+        """Learn each path's round trip beforehand, since a rebuild may start on a full link."""
+        index = 0
+        while True:
+            if members := list_members():
+                await self._get_path(members[index % len(members)]).probe_delay()
+            await asyncio.sleep(_IDLE_PROBE_SECONDS)
+            index += 1
 
     async def transfer_in_pieces(
         self, member: Member, length: int, transfer_piece: Callable[[int, int], Awaitable[bool]]
@@ -99,6 +106,11 @@ class BackgroundTransfers:
             task.cancel()
         await asyncio.gather(*tasks, return_exceptions=True)
 
+    def _get_path(self, member: Member) -> _Path:
+        if member not in self._paths:
+            self._paths[member] = _Path(member, self._compute_minimum_path_rate)
+        return self._paths[member]
+
     def _compute_minimum_path_rate(self) -> float:
         return self._get_minimum_rate() / max(len(self._control_tasks), 1)
 
@@ -109,18 +121,19 @@ class BackgroundTransfers:
             self._control_tasks[member] = asyncio.create_task(self._control_window(member, path))
 
     async def _control_window(self, member: Member, path: _Path) -> None:
-        window, state = path.window, path.state
-        state.demand_time = now = time.monotonic()
-        probe_task = asyncio.create_task(path.probe.run())
+        window, probes = path.window, set[asyncio.Task[None]]()
+        demand_time = now = time.monotonic()
         try:
-            while window.needs_signal() or now < state.demand_time + _LINGER_SECONDS:
+            while window.needs_signal() or now < demand_time + _LINGER_SECONDS:
+                probes.add(probe := asyncio.create_task(path.probe_delay()))
+                probe.add_done_callback(probes.discard)
                 await asyncio.sleep(_POLL_SECONDS)
                 now = time.monotonic()
                 if window.needs_signal():
-                    state.demand_time = now
-                is_known = now - state.update_time < MAX_AGE_SECONDS
-                window.update_limit(now, is_known * state.delay_seconds / TARGET_DELAY_SECONDS)
+                    demand_time = now
+                delay_seconds = path.peer.path.compute_delay_seconds(now) or 0.0
+                window.update_limit(now, delay_seconds / TARGET_DELAY_SECONDS)
         finally:
             del self._control_tasks[member]
-            probe_task.cancel()
-            await asyncio.wait([probe_task])
+            for probe in probes:
+                probe.cancel()

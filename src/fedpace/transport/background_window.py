@@ -29,6 +29,9 @@ _DECREASE_RATIO, _FAST_DECREASE_RATIO = 0.85, 0.7
 _INCREASE_SHARE, _RECOVERY_SECONDS = 0.15, 2.0
 # A short queue drops packets instead of delaying them. It shows as a slow piece beside this much.
 _SHORT_QUEUE_CONGESTION, _SLOW_PIECE_SECONDS = 0.1, 0.5
+# Congestion that outlasts this much yielding without a gap is that of a longer route, or of traffic
+# that does not yield. Only what exceeds it counts from then on.
+_REBASE_SECONDS = 5.0
 _RATE_SECONDS = 1.0  # The rate is an average over about this long.
 _MAX_PAUSE_SECONDS = 5.0
 # A slot expires, so that a paused peer or a slow reader does not block the other transfers.
@@ -56,6 +59,8 @@ class BackgroundWindow:
         self._completed_bytes = 0  # Since the last update.
         self._bytes_per_second = self._piece_seconds = 0.0
         self._was_full = False
+        self._base_congestion = 0.0
+        self._excess_time = self._least_excess = math.inf  # Of the current congestion.
 
     def was_congested(self) -> bool:
         return self._get_time() < self._congestion_time + _CONGESTION_MEMORY_SECONDS
@@ -94,6 +99,7 @@ class BackgroundWindow:
         return bool(self._leases or self._waiters or self._completed_bytes)
 
     def update_limit(self, now: float, congestion: float) -> None:
+        congestion = self._subtract_base(now, congestion)
         weight = min((now - self._update_time) / _RATE_SECONDS, 1.0)
         self._bytes_per_second *= 1 - weight
         self._bytes_per_second += self._completed_bytes / _RATE_SECONDS
@@ -118,6 +124,18 @@ class BackgroundWindow:
             if now - lease.start_time < LEASE_SECONDS
         }
         self._start_waiters()
+
+    def _subtract_base(self, now: float, congestion: float) -> float:
+        self._base_congestion = min(self._base_congestion, congestion)
+        excess = congestion - self._base_congestion
+        self._excess_time = min(self._excess_time, now)
+        self._least_excess = min(self._least_excess, excess)
+        if excess <= _MAX_CONGESTION or not self.needs_signal():
+            self._excess_time = self._least_excess = math.inf
+        elif now - self._excess_time > _REBASE_SECONDS:
+            self._base_congestion += self._least_excess
+            self._excess_time = self._least_excess = math.inf
+        return excess
 
     def _must_yield(self, now: float, congestion: float) -> bool:
         if congestion > _SHORT_QUEUE_CONGESTION:

@@ -2,6 +2,8 @@
 
 from unittest.mock import AsyncMock, Mock
 
+import pytest
+
 from fedpace.log.etcd import catch_up, membership
 from fedpace.log.etcd.directory import MemberDirectory
 from fedpace.log.etcd.member import LocalMember
@@ -36,3 +38,25 @@ async def test_learner_follows_newer_entries_only_while_it_gains(monkeypatch):
     member = AsyncMock()
     await catch_up.CatchUp(member, Mock(), Mock(), Mock(), Mock())._receive_entries(Mock(), 100)
     assert [call.args[0] for call in member.wait_for_index.call_args_list] == [100, 200, 300]
+
+
+async def test_leaders_queue_is_dropped_once_for_each_stalled_index(monkeypatch):
+    """Nothing is dropped before the first entries, since a database may be arriving."""
+    indexes = iter([0] * 9 + [5] * 12 + [6, 7, 7, 7] + [8] * 5)
+    history, dropped_indexes = [], []
+
+    async def read_applied_index():
+        history.append(next(indexes, None))
+        if history[-1] is None:
+            raise EOFError
+        return history[-1]
+
+    async def close_streams(*_):
+        dropped_indexes.append(history[-1])
+
+    monkeypatch.setattr(catch_up, "_INDEX_POLL_SECONDS", 0)
+    monkeypatch.setattr(catch_up, "close_streams", close_streams)
+    joiner = catch_up.CatchUp(Mock(read_applied_index=read_applied_index), *[Mock()] * 4)
+    with pytest.raises(EOFError):
+        await joiner._drop_repeated_entries(1, [])
+    assert dropped_indexes == [5, 8]

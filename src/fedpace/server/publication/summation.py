@@ -2,7 +2,9 @@
 
 import asyncio
 import threading
+from collections.abc import Coroutine
 from functools import partial
+from typing import Any
 
 import msgspec
 import numpy as np
@@ -38,6 +40,17 @@ class _Reply(msgspec.Struct):
 
 
 _SUM = Call[list[SegmentTask], _Reply]("sum", list[SegmentTask], _Reply)
+
+# The publisher fetches a share within the first two bounds and sums it, if that saves the third on
+# the link. With 50,000 values, an update has 0.2 MB and the totals have 3.7 MB.
+_MAX_FETCHED_COUNT, _MAX_FETCHED_BYTES, _MINIMUM_SAVED_BYTES = 8, 2 << 20, 1 << 20
+
+
+def _is_smaller_than_totals(tasks: list[SegmentTask], value_count: int) -> bool:
+    byte_count = sum(task.extent.length for task in tasks)
+    totals_bytes = len(tasks[0].integers[0]) * value_count * np.dtype(np.int64).itemsize
+    max_bytes = min(_MAX_FETCHED_BYTES, totals_bytes - _MINIMUM_SAVED_BYTES)
+    return len(tasks) <= _MAX_FETCHED_COUNT and byte_count <= max_bytes
 
 
 class Summation:
@@ -90,9 +103,24 @@ class Summation:
         """The local share has no timeout: if only this node has a segment, nobody else can help."""
         if name == self._replica.node_name or self._peer_client is None:
             return await self._sum_locally(tasks)
+        if _is_smaller_than_totals(tasks, self._replica.state.schema.size):
+            return await self._sum_fetched_segments(name, tasks)
         if (reply := await self._call_member(name, _SUM, tasks, timeout_seconds)) is None:
             return None
         return np.frombuffer(reply.totals, "<i8"), reply.unreadable_sequences
+
+    async def _sum_fetched_segments(self, name: str, tasks: list[SegmentTask]) -> SumResult | None:
+        extents = [task.extent for task in tasks]
+
+        async def read_segments() -> list[memoryview | None]:
+            return await asyncio.gather(*map(partial(self._store.read_from_node, name), extents))
+
+        if (segments := await self._await_answer(name, read_segments())) is None:
+            return None
+        read_segment = dict(zip(extents, segments, strict=True)).get
+        return await asyncio.to_thread(
+            sum_segments, self._replica.state.schema, tasks, read_segment
+        )
 
     async def _sum_on_group(
         self, request: GroupRequest, timeout_seconds: float
@@ -113,6 +141,11 @@ class Summation:
         if member is None or self._peer_client is None:
             return None
         result = send_bulk_call(self._peer_client, member, call, request, timeout_seconds)
+        return await self._await_answer(name, result)
+
+    async def _await_answer(
+        self, name: str, result: Coroutine[Any, Any, ResultType]
+    ) -> ResultType | None:
         try:
             return await run_while(lambda: self._monitor.is_reachable(name), result)
         except UnavailableError:
