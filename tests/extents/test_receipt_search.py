@@ -89,7 +89,8 @@ def small_parts(monkeypatch):
     """Each seal then has several buckets and filters."""
     monkeypatch.setattr(receipt_layout, "_RECEIPTS_PER_BUCKET", 16)
     monkeypatch.setattr(receipt_layout, "_RECEIPTS_PER_BUCKET_IN_FORMAT_4", 64)
-    monkeypatch.setattr(receipt_layout, "_RECEIPTS_PER_FILTER", 64)
+    monkeypatch.setattr(receipt_layout, "_RECEIPTS_IN_FIRST_FILTER", 32)
+    monkeypatch.setattr(receipt_layout, "_MAX_RECEIPTS_PER_FILTER", 64)
 
 
 @pytest.mark.parametrize("cache_bytes", [4000, 1 << 20])
@@ -162,8 +163,16 @@ async def test_first_lookup_reads_many_seals_in_each_round_trip():
         while waiters:
             waiters.pop().set_result(None)
     assert lookup.result() is None
-    assert len(history.read_extents) == 2 * _SEAL_COUNT
-    assert round_trip_count == 2 * 9  # Groups of 1, 1, 1, 1, 2, 3, 4, 6 and 5 seals.
+    # Groups of 1, 2, 6 and 15 seals read their indexes and filters, and the first two also buckets.
+    assert (len(history.read_extents), round_trip_count) == (2 * _SEAL_COUNT + 3, 2 * 4 + 2)
+
+
+async def test_concurrent_first_lookups_share_their_reads():
+    history = SealedReceipts([5])
+    reader, identities = SealReader(history.read_extent), history.sample_absent(64, seed=1)
+    rows = await asyncio.gather(*(reader.find_receipt(history.seals, *item) for item in identities))
+    assert rows == [None] * len(identities)
+    assert len(history.read_extents) < 6 * len(identities)  # One alone needs up to 51.
 
 
 @pytest.mark.parametrize("part", ["filters", "buckets", "index"])

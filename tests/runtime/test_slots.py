@@ -42,3 +42,19 @@ async def test_recent_waiters_start_in_order_before_delayed_ones(monkeypatch):
         tasks[3].cancel()
     await asyncio.wait(tasks)
     assert order == [2.1, 2.3, 2.4, 1, 0]
+
+
+async def test_delayed_waiters_get_a_share_while_recent_ones_keep_arriving(monkeypatch):
+    clock, slots, order = SimpleNamespace(), NewestFirstSlots(1), []
+    monkeypatch.setattr("fedpace.runtime.slots.time", clock, raising=False)
+
+    async def record_time(arrival_time):
+        clock.monotonic = lambda: arrival_time
+        async with slots.hold_slot(math.inf):
+            order.append(arrival_time)
+
+    async with slots.hold_slot(math.inf):
+        tasks = [asyncio.create_task(record_time(time)) for time in (0, 1, *[2] * 8)]
+        await asyncio.sleep(0)
+    await asyncio.wait(tasks)
+    assert order == [2, 2, 2, 1, 2, 2, 2, 0, 2, 2]

@@ -265,6 +265,8 @@ class ExtentReader:
         else:
             nearest_first = self._sort_by_distance(holders)
         likely = [locations.node_name, *serving_urls, *nearest_first]
+        if has_kind(extent.file_name, "ledger") and not locations.is_holder(extent):
+            likely.append(likely.pop(0))  # A failed local read costs a third of a lookup's time.
         likely.sort(key=lambda name: self._sources[name].demotion_end_time > now)
         absent_nodes = locations.placement.absent_nodes
         others = sorted(

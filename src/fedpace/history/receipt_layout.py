@@ -22,7 +22,8 @@ from fedpace.model.encoding import ByteBuffer
 _FILTER_FORMAT_VERSION = 5
 _RECEIPTS_PER_BUCKET = 256  # 17 KB.
 _RECEIPTS_PER_BUCKET_IN_FORMAT_4 = 1024
-_RECEIPTS_PER_FILTER = 4096  # 8 KB.
+# The first filter has the late updates, in 16 KB. Each next one is twice as large, up to 64 KB.
+_RECEIPTS_IN_FIRST_FILTER, _MAX_RECEIPTS_PER_FILTER = 8192, 32768
 # A tuple of two integers, and its pointer.
 _IDENTITY_BYTES = 130
 
@@ -59,14 +60,16 @@ def encode_receipts(receipts: Rows, format_version: int) -> EncodedReceipts:
     index, buffers, offset = _FilteredIndex(buckets, [], []), list[ByteBuffer]([data]), len(data)
     device_indexes, base_versions = receipts["device_index"].copy(), receipts["base_version"].copy()
     order = np.lexsort((device_indexes, base_versions))
-    for start in range(0, len(order), _RECEIPTS_PER_FILTER):
-        selected = order[start : start + _RECEIPTS_PER_FILTER]
+    start, receipt_count = 0, _RECEIPTS_IN_FIRST_FILTER
+    while len(selected := order[start : start + receipt_count]):
         buffers.append(content := build_filter(device_indexes[selected], base_versions[selected]))
         index.filters.append((offset, len(content), compute_checksum(content)))
         offset += len(content)
         if start:
             first = selected[0]
             index.filter_bounds.append((int(base_versions[first]), int(device_indexes[first])))
+        start += receipt_count
+        receipt_count = min(2 * receipt_count, _MAX_RECEIPTS_PER_FILTER)
     return EncodedReceipts(buffers, index)
 
 

@@ -13,6 +13,8 @@ _READ_SLOT_COUNT = 8
 _MAX_READ_WAIT_SECONDS = 10.0
 # Below any client's timeout, with time left for the work.
 _ORDERED_WAIT_SECONDS = 0.75
+# A delayed waiter gets a slot after this many recent ones.
+_MAX_OVERTAKING_COUNT = 3
 
 
 class NewestFirstSlots:
@@ -20,11 +22,12 @@ class NewestFirstSlots:
 
     In arrival order, a queue longer than the clients' timeout would serve only clients that have
     left, while their retries keep it that long. Strictly newest first, a short queue that never
-    empties would starve its oldest waiters.
+    empties would starve its oldest waiters. It would also starve those that one stall has delayed,
+    so they get a share of the slots.
     """
 
     def __init__(self, slot_count: int) -> None:
-        self._free_count = slot_count
+        self._free_count, self._overtaking_count = slot_count, 0
         self._recent_waiters: OrderedDict[asyncio.Future[None], float] = OrderedDict()
         self._waiters: dict[asyncio.Future[None], None] = {}
 
@@ -54,18 +57,25 @@ class NewestFirstSlots:
             raise
 
     def _release_slot(self) -> None:
-        while self._recent_waiters:
-            waiter, arrival_time = self._recent_waiters.popitem(last=False)
-            if time.monotonic() - arrival_time >= _ORDERED_WAIT_SECONDS:
-                self._waiters[waiter] = None
-            elif not waiter.done():
-                waiter.set_result(None)
-                return
-        while self._waiters:
-            if not (waiter := self._waiters.popitem()[0]).done():
+        while (waiter := self._pop_next_waiter()) is not None:
+            if not waiter.done():
                 waiter.set_result(None)
                 return
         self._free_count += 1
+
+    def _pop_next_waiter(self) -> asyncio.Future[None] | None:
+        recent_waiters, delayed_waiters = self._recent_waiters, self._waiters
+        while recent_waiters and (
+            time.monotonic() - next(iter(recent_waiters.values())) >= _ORDERED_WAIT_SECONDS
+        ):
+            delayed_waiters[recent_waiters.popitem(last=False)[0]] = None
+        if delayed_waiters and (
+            not recent_waiters or self._overtaking_count >= _MAX_OVERTAKING_COUNT
+        ):
+            self._overtaking_count = 0
+            return delayed_waiters.popitem()[0]
+        self._overtaking_count += bool(delayed_waiters)
+        return recent_waiters.popitem(last=False)[0] if recent_waiters else None
 
 
 class ReadSlots:
