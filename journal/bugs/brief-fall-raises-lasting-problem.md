@@ -6,10 +6,10 @@
 
 **Cause.** The lowest old snapshot became the baseline, however briefly that level had lasted.
 
-**Fix.** That snapshot serves only the test for a group, and only for one whose loss is also 2.5 times the others'. Each device counts with the lower of two later losses, so noise does not suffice.
+**First fix.** That snapshot serves only the test for a group, and only for one whose loss is also 2.5 times the others'. Each device counts with the lower of two later losses, so noise does not suffice. A group that usually has several times the others' loss still raised the problem.
 
-**Still open.** A group that usually has several times the others' loss still raises the problem after such a fall. Telling them apart needs the duration of each old level, which the state lacks.
+**Second fix** (format 5). The baseline falls only to a level that has lasted for a third of the panel's age, or for four days. It then takes the highest snapshot of that time. After 25 days, a higher level replaces it in the same way, so a fall cannot become the baseline by an expiry either.
 
-**Cost.** After a day, a lasting rise is shown only for a group that is worse than the others.
+**Cost.** After a day, a lasting rise is shown only for a group that is worse than the others, and only from a level that had lasted. In a fleet's first four days, a quiet weekend is a third of its history, and still counts as a lasting level. The state has one more snapshot, at most 4 KB.
 
-**Test.** `tests/monitoring/test_trend.py`, with an expected failure for the open case.
+**Test.** `test_return_from_a_brief_fall_is_no_lasting_problem` and the following test in `tests/monitoring/test_trend.py`.

@@ -12,12 +12,7 @@ Probes had the same mistake: each arm dropped its huge and missing losses. If on
 
 **Regression.** Another tester (a model) showed that a fifth of the devices with the constants 9.0 and 0.1 then excused 150 small regressions, 30% in all. A repeated gain is now discarded once a trial has accepted it (`test_constant_false_gain_of_a_fifth_serves_no_growing_regression`).
 
-**Still open,** from a third tester (a model), with expected failures and no attempt yet:
-
-- A node refuses an upload whose loss is NaN, so that probe only counts as lost (`test_candidate_whose_probes_are_refused_on_a_quarter_of_the_fleet_is_withheld`).
-- Devices that never report a loss disable the probes' rule (`test_devices_that_never_report_a_loss_do_not_hide_the_candidates_missing_losses`). A sequential test of the arms' lost and unusable probes would cover both.
-- With 2% of random failures, a candidate that always fails on a tenth passes sooner or later, since each trial tests its surplus alone. The allowance above made that likelier: 6 of 6 runs, after 2 of 5 (`test_random_failures_do_not_excuse_a_candidate_that_always_fails_on_a_tenth`).
-- A constant false gain with noise is not recognized. That needs each device's earlier report.
+A third tester (a model) found that [failures](failures-pass-the-gate.md) and [noisy false gains](noisy-false-gain-excuses-regressions.md) still passed.
 
 **Cost.** Firmware that always fails on its second model now holds the served model, and firmware with a constant false gain counts for one acceptance. Valid devices send the same reports until then. If 2% of all losses failed at random, 8 of 28 trials ended without an acceptance, so the surplus must now exceed what the served weights' own failures explain.
 

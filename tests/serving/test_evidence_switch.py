@@ -224,20 +224,23 @@ def test_first_of_the_validators_outside_the_panel_does_not_decide_alone():
 
 
 def test_rare_validator_outside_the_panel_is_awaited():
-    fleet = ValidatingFleet(0, 0.999, report_timeout_seconds=6)
+    fleet = ValidatingFleet(0, 0.999, report_timeout_seconds=2)
     fleet.state.metadata.census.level = 1
-    first, rare = [name for name in DEVICE_IDS if compute_device_key(name)[0] % 2][:2]
-    fleet.validator_ids, fleet.fixed_losses = [first], {rare: (10.0, 30.0)}
+    frequent, rare = [name for name in DEVICE_IDS if compute_device_key(name)[0] % 2][:2]
+    fleet.fixed_losses = {rare: (10.0, 30.0)}
 
     def run_cycles(count):
         for _ in range(count):
+            fleet.train_versions(30)
             fleet.validate_candidate(rare)
-            fleet.train_versions(12)
 
-    run_cycles(12)
+    fleet.validate_candidate(rare)
+    run_cycles(1)
+    fleet.validator_ids = [frequent]
+    run_cycles(5)
     assert fleet.list_evidence("worse") and fleet.state.inference_version == 0
     fleet.fixed_losses = {}
-    run_cycles(6)
+    run_cycles(4)
     assert fleet.state.inference_version > 0
 
 

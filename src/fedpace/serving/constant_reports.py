@@ -17,6 +17,7 @@ _OUTLIER_RATIO = 4.5
 # Of an accepted gain: a report repeats it if both of its losses are this close. The second share
 # applies if most outliers repeat one, since a single false gain can outweigh the other reports.
 _TOLERANCE_SHARE, _WIDE_TOLERANCE_SHARE = 0.25, 0.75
+_CLUSTER_SHARE, _CLUSTER_COUNT = 0.15, 4  # So many reports are not near one gain by chance.
 
 
 def record_constants(gate: ServingGate, trial: Comparison) -> None:
@@ -40,7 +41,15 @@ def remove_constants(gate: ServingGate, pairs: list[LossPair]) -> list[LossPair]
     counts = Counter(pair[1:] for pair in pairs)
     if not gate.accepted_constants or 2 * sum(n == 1 for n in counts.values()) <= len(pairs):
         return pairs
-    constants, limit = gate.accepted_constants, _compute_outlier_limit(pairs)
+    constants, min_count = gate.accepted_constants, max(_CLUSTER_SHARE * len(pairs), _CLUSTER_COUNT)
+    # A large minority can be half of a sample, and is then no outlier.
+    clusters = [
+        item for item in constants if sum(_is_near(pair, item) for pair in pairs) >= min_count
+    ]
+    others = [pair for pair in pairs if not any(_is_near(pair, item) for item in clusters)]
+    if 3 * len(others) > len(pairs):
+        pairs = others
+    limit = _compute_outlier_limit(pairs)
     outliers = [pair for pair in pairs if pair.candidate - pair.served < limit]
     repeated_count = sum(bool(_find_constant(constants, pair, limit)) for pair in outliers)
     share = _WIDE_TOLERANCE_SHARE if 2 * repeated_count > len(outliers) else _TOLERANCE_SHARE
@@ -63,8 +72,12 @@ def _find_constant(
 ) -> tuple[float, float] | None:
     """An ordinary report can be close to another device's by chance, so it must be equal."""
     share = share if pair.candidate - pair.served < outlier_limit else 0.0
-    for served, candidate in constants:
-        distance = max(abs(pair.served - served), abs(pair.candidate - candidate))
-        if distance <= share * (served - candidate):
-            return served, candidate
-    return None
+    return next((item for item in constants if _is_near(pair, item, share)), None)
+
+
+def _is_near(
+    pair: LossPair, constant: tuple[float, float], share: float = _TOLERANCE_SHARE
+) -> bool:
+    served, candidate = constant
+    distance = max(abs(pair.served - served), abs(pair.candidate - candidate))
+    return distance <= share * (served - candidate)

@@ -1,0 +1,66 @@
+"""Validators whose firmware claims a gain in every trial, and ones that really gain."""
+
+import random
+
+import pytest
+
+from tests.support.validation import GateDriver, create_validators
+
+HOUR = 3600
+
+
+def compute_true_loss(version):
+    """Training overfits from version 10 on."""
+    return 0.9 ** min(version, 10) * 1.01 ** max(version - 10, 0)
+
+
+def create_constant(served_loss, candidate_loss, noise):
+    return lambda generator, *_: [
+        x * generator.gauss(1, noise) for x in (served_loss, candidate_loss)
+    ]
+
+
+def halve_candidate(generator, served_loss, candidate_loss):
+    return [served_loss, candidate_loss / 2]
+
+
+_WITHIN_NOISE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the false gain is no outlier among the others"
+)
+
+
+@pytest.mark.parametrize(
+    ("device_count", "modulus", "falsify_losses"),
+    [
+        (40, 5, create_constant(1.0, 0.6, 0.01)),
+        (500, 5, create_constant(1.0, 0.6, 0.1)),
+        (500, 3, create_constant(9.0, 8.5, 0.01)),
+        (40, 5, halve_candidate),
+        pytest.param(40, 3, create_constant(0.4, 0.36, 0.01), marks=_WITHIN_NOISE),
+    ],
+    ids=["constant", "noisy", "third", "proportional", "small_gain_of_a_third"],
+)
+def test_false_gains_excuse_no_regression(device_count, modulus, falsify_losses):
+    fleet, generator = create_validators(device_count), random.Random(0)
+    levels = {item: generator.lognormvariate(0, 0.5) for item in fleet}
+    faulty = set(fleet[::modulus])
+
+    class FaultyDriver(GateDriver):
+        def compute_losses(self, validator, trial):
+            losses = super().compute_losses(validator, trial)
+            return falsify_losses(generator, *losses) if validator in faulty else losses
+
+    driver = FaultyDriver(fleet, lambda item, version: levels[item] * compute_true_loss(version))
+    driver.check_in(fleet[0])
+    driver.run_fleet(3 * HOUR, check_in_seconds=5, version_seconds=180)
+    assert compute_true_loss(driver.metadata.inference_version) <= 1.05 * compute_true_loss(10)
+
+
+@pytest.mark.parametrize("device_count", [40, 500])
+def test_lasting_gains_of_a_minority_are_served(device_count):
+    fleet = create_validators(device_count)
+    minority = set(fleet[::5])
+    driver = GateDriver(fleet, lambda item, version: 1 + 20 * 0.95**version * (item in minority))
+    driver.check_in(fleet[0])
+    driver.run_fleet(2 * HOUR, check_in_seconds=5, version_seconds=180)
+    assert driver.metadata.version - driver.metadata.inference_version <= 3
