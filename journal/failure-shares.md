@@ -19,13 +19,13 @@ The kinds are separate because each has its own usual share, which would hide th
 - *One or two lost probes are suspicious.* That withheld more candidates that fail silently (4 of 6 against 1 of 6 with a quarter of 300 devices; 1 of 6 with 1,500). It also enlarged trials of healthy fleets that lose 3% of their jobs, once from about 100 probes to 257, and a drift test failed.
 - *A long history of the served share.* By reading, firmware that begins to fail at random would then make every candidate `worse`. A trial whose own share differs now replaces the history.
 
-**Validation.** Runs of ten that served a candidate which is always NaN on a tenth, and the versions by which a healthy fleet's served model lagged after two hours. These are of the first version of the rule.
+**Validation.** Runs of ten that served a candidate which is always NaN on a tenth, and the versions by which a healthy fleet's served model lagged after two hours. The one run with ten validators was not traced; a first trial asks only nine of them.
 
 | Validators | Random NaN | Served before | After | Lag before | After |
 |---|---|---|---|---|---|
-| 10 | 2% | 10 | 1 | 1.0 | 4.2 |
-| 10 | 10% | 10 | 0 | 1.8 | 19.0 |
-| 40 | 2% | 2 | 0 | 3.5 | 5.5 |
-| 40 | 10% | 10 | 0 | 2.8 | 5.2 |
-| 500 | 2% | 7 | 0 | 2.0 | 2.2 |
-| 500 | 10% | 10 | 0 | 2.2 | 9.8 |
+| 10 | 2% | 10 | 1 | 1.0 | 1.2 |
+| 10 | 10% | 10 | 0 | 1.8 | 1.5 |
+| 40 | 2% | 2 | 0 | 3.5 | 4.5 |
+| 40 | 10% | 10 | 0 | 2.8 | 8.2 |
+| 500 | 2% | 7 | 0 | 2.0 | 3.5 |
+| 500 | 10% | 10 | 0 | 2.2 | 4.0 |
