@@ -19,9 +19,11 @@ _MAX_DECREASE_EXPONENT = 3.0
 _CONGESTED_WEIGHT = 0.07
 # After this long without congestion, the limit grows quickly, and ends once nothing waits.
 _RECOVERY_SECONDS = 3.0
-# Slow devices load the link seconds after their start. If every slot expires, the limit changes
-# this many times more slowly.
-_MAX_SLOWDOWN = 3.0
+# Slow devices load the link seconds after their start, and a quick limit would oscillate. If every
+# slot expires, it rises and falls this many times more slowly,
+_INCREASE_SLOWDOWN, _DECREASE_SLOWDOWN = 4.0, 10.0
+_PEAK_RATE_SECONDS = 0.6  # and stays above the transfers that end in this time at `peak_rate`.
+_OVERSHOOT_RATIO = 1.5  # Neither holds back a fall from this multiple of `end_rate`.
 
 
 @dataclass(slots=True)
@@ -58,18 +60,23 @@ class WindowLimit:
             self._congestion_time = now
         self._congested_share += _CONGESTED_WEIGHT * (is_congested - self._congested_share)
         expired_share = min(self._expiry_rate / self.start_rate, 1.0) if self.start_rate else 0.0
-        slowdown = 1 + (_MAX_SLOWDOWN - 1) * expired_share
+        slowdown = 1 + (_INCREASE_SLOWDOWN - 1) * expired_share
         self.is_recovering = now - self._congestion_time > _RECOVERY_SECONDS * slowdown
         if is_congested:
-            exponent = min(congestion, _MAX_DECREASE_EXPONENT) * self._congested_share / slowdown
+            exponent = min(congestion, _MAX_DECREASE_EXPONENT) * self._congested_share
+            if self.start_rate < _OVERSHOOT_RATIO * self.end_rate:
+                exponent /= 1 + (_DECREASE_SLOWDOWN - 1) * expired_share
             self.count = min(self.count, 2 * self.slot_count) * _DECREASE_RATIO**exponent
         elif self.is_recovering and not has_waiters:
             self.count = math.inf
         elif has_waiters or self.count < 2 * self.slot_count:
             ratio = _FAST_INCREASE_RATIO if self.is_recovering else _INCREASE_RATIO
             self.count *= ratio ** (1 / slowdown)
-        minimum_count = self._compute_large_rate() * _MINIMUM_SECONDS * self.time_scale
-        self.count = max(self.count, _MINIMUM_COUNT, minimum_count)
+        rate = self._compute_large_rate()
+        slow_count = expired_share * min(self.peak_rate, _OVERSHOOT_RATIO * rate)
+        slow_count *= _PEAK_RATE_SECONDS
+        minimum_count = max(rate * _MINIMUM_SECONDS, slow_count) * self.time_scale
+        self.count = max(self.count, minimum_count, _MINIMUM_COUNT)
         self.is_exhausted = is_congested and self.count == _MINIMUM_COUNT
 
     def _add_usage(self, now: float, usage: WindowUsage) -> None:
