@@ -1,6 +1,7 @@
 """Which holder a node reads from, and how many lookups it sends at a time."""
 
 import asyncio
+import itertools
 import os
 from collections import Counter
 from types import SimpleNamespace
@@ -65,12 +66,24 @@ async def test_node_without_a_domain_finds_the_nearest_holder(start_stores, monk
 
 def test_near_holder_with_a_slow_first_read_is_measured_again(clock):
     latencies, counts = HolderLatencies(), Counter()
-    latencies.record_duration("near", 0.5)
+    durations = {
+        "near": itertools.chain([0.5], itertools.repeat(0.001)),
+        "far": itertools.repeat(0.08),
+    }
     for _ in range(100):
-        name = latencies.sort_holders(["distant", "near"])[0]
-        latencies.record_duration(name, 0.08 if name == "distant" else 0.001)
+        name = latencies.sort_holders(["far", "near"])[0]
+        latencies.record_duration(name, next(durations[name]))
         counts[name] += 1
-    assert counts == {"distant": 32, "near": 68}
+    assert counts == {"far": 32, "near": 68}
+
+
+def test_equally_distant_holders_get_only_probes(clock):
+    """Concurrent reads would otherwise open their connections to each holder in turn."""
+    latencies, names = HolderLatencies(), ["writer", "second", "third"]
+    latencies.record_duration("writer", 0.09)
+    latencies.record_duration("second", 0.08)
+    counts = Counter(latencies.sort_holders(names)[0] for _ in range(64))
+    assert counts == {"writer": 60, "second": 2, "third": 2}
 
 
 def test_holder_is_preferred_again_once_its_samples_have_expired(clock):

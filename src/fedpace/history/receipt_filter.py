@@ -5,15 +5,13 @@ identity lie in one 64-bit word. Seals store such filters, so the hash must neve
 """
 
 import struct
-from typing import NamedTuple
+from typing import Any, NamedTuple
 
 import numpy as np
 from numpy.typing import NDArray
 
 _IDENTITIES_PER_WORD = 4
-# The hash's low 36 bits select six bits of a word, and its other bits select the word.
-_BIT_INDEX_SHIFTS = np.arange(0, 36, 6, dtype=np.uint64)[:, np.newaxis]
-_WORD_SELECTOR_SHIFT = np.uint64(36)
+_MAX_UINT64 = (1 << 64) - 1
 _WORD_FORMAT = struct.Struct("<Q")
 
 _Integers = NDArray[np.integer]
@@ -29,13 +27,13 @@ class ReceiptKey(NamedTuple):
 
 
 def compute_receipt_key(device_index: int, base_version: int) -> ReceiptKey:
-    selectors, masks = _hash_identities(np.array([device_index]), np.array([base_version]))
-    return ReceiptKey(device_index, base_version, selectors.item(), masks.item())
+    selector, mask = _hash_identities(int(device_index), int(base_version))
+    return ReceiptKey(device_index, base_version, selector, mask)
 
 
 def build_filter(device_indexes: _Integers, base_versions: _Integers) -> bytes:
     words = np.zeros(len(device_indexes) // _IDENTITIES_PER_WORD + 1, "<u8")
-    selectors, masks = _hash_identities(device_indexes, base_versions)
+    selectors, masks = _hash_identities(device_indexes.astype("u8"), base_versions.astype("u8"))
     np.bitwise_or.at(words, selectors.view(np.int64) % len(words), masks)
     return words.tobytes()
 
@@ -46,14 +44,16 @@ def is_excluded(receipt_filter: bytes, key: ReceiptKey) -> bool:
     return word & key.mask != key.mask
 
 
-def _hash_identities(
-    device_indexes: _Integers, base_versions: _Integers
-) -> tuple[NDArray[np.uint64], NDArray[np.uint64]]:
-    """Return the word selectors and the masks. The constants are those of SplitMix64."""
-    hashes = base_versions.astype(np.uint64) * np.uint64(0x9E3779B97F4A7C15)
-    hashes += device_indexes.astype(np.uint64)
-    hashes = (hashes ^ (hashes >> np.uint64(30))) * np.uint64(0xBF58476D1CE4E5B9)
-    hashes = (hashes ^ (hashes >> np.uint64(27))) * np.uint64(0x94D049BB133111EB)
-    hashes ^= hashes >> np.uint64(31)
-    bits = np.uint64(1) << ((hashes >> _BIT_INDEX_SHIFTS) & np.uint64(63))
-    return hashes >> _WORD_SELECTOR_SHIFT, np.bitwise_or.reduce(bits)
+def _hash_identities(device_indexes: Any, base_versions: Any) -> tuple[Any, Any]:
+    """Return the word selectors and the masks, for two integers or two arrays of uint64.
+
+    The constants are those of SplitMix64. The low 36 bits select six bits, and the others a word.
+    """
+    hashes = (base_versions * 0x9E3779B97F4A7C15 + device_indexes) & _MAX_UINT64
+    hashes = ((hashes ^ (hashes >> 30)) * 0xBF58476D1CE4E5B9) & _MAX_UINT64
+    hashes = ((hashes ^ (hashes >> 27)) * 0x94D049BB133111EB) & _MAX_UINT64
+    hashes ^= hashes >> 31
+    masks = 0
+    for shift in range(0, 36, 6):
+        masks |= 1 << ((hashes >> shift) & 63)
+    return hashes >> 36, masks

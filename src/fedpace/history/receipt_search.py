@@ -124,8 +124,8 @@ def _get_filter_key(seal: Seal, index: ReceiptIndex, key: ReceiptKey) -> tuple[E
 
 def _find_deciding_row(rows: Rows, key: ReceiptKey) -> np.void | None:
     """A device's base versions increase, and each of its receipts names the previous one."""
-    device_rows: list[np.void] = list(rows[rows["device_index"] == key.device_index])
-    for row in device_rows:
+    for index in (rows["device_index"] == key.device_index).nonzero()[0].tolist():
+        row: np.void = rows[index]
         if row["base_version"] == key.base_version or (
             row["previous_base_version"] < key.base_version < row["base_version"]
         ):

@@ -168,8 +168,11 @@ class UpdateTable:
         return chain
 
     def find_retained_row(self, device_index: int, base_version: int) -> np.void | None:
-        rows = self._rows.array.take(np.flatnonzero(self._retained_device_indexes == device_index))
-        return next(iter(rows[rows["base_version"] == base_version]), None)
+        for index in (self._retained_device_indexes == device_index).nonzero()[0].tolist():
+            row: np.void = self._rows.array[index]
+            if row["base_version"] == base_version:
+                return row.copy()
+        return None
 
     def resolve_updates(self, numbers: UpdateNumbers, resolutions: Rows, version: int) -> None:
         rows, indexes = self._rows.array, self._get_indexes(numbers)
