@@ -3,6 +3,7 @@
 import contextlib
 import ctypes
 import json
+import os
 import subprocess
 from collections import Counter
 from collections.abc import Iterator
@@ -35,6 +36,8 @@ class CappedNetwork(Network):
                 "all": self.hosts,
             }
             self.delay_links(domains[case.distant_hosts], case.round_trip_ms / 1000)
+            # On busy cores, the relay's own wait would look like a full link.
+            os.setpriority(os.PRIO_PROCESS, self._relay.pid, -20)
         if size := case.device_buffer_bytes:
             with self.enter_namespace(self.device_index):
                 for name in ("tcp_rmem", "tcp_wmem"):
