@@ -1,6 +1,7 @@
 """One run of a case: the figures of its closed loop and of its arrivals, with checked answers."""
 
 import contextlib
+import multiprocessing
 import os
 import shutil
 import sys
@@ -63,6 +64,7 @@ def measure_links(
             stack.enter_context(cluster)
         start_time = time.time() + START_DELAY_SECONDS + WARM_UP_SECONDS + case.closed_loop_seconds
         plan = LoadPlan(directory, LinkLoad(case), start_time, process_count, load_cpus, seed)
+        stack.callback(_kill_load_processes)
         with network.cap_links():
             report = _run_load(case, plan, cluster, network)
         cluster.check_processes()
@@ -86,6 +88,12 @@ def _enter_private_namespaces() -> None:
     os.environ.pop("PYTHONPATH", None)  # --server-source must not select the generator's code.
     os.environ[_ISOLATION_VARIABLE] = "1"
     os.execvp(UNSHARE_COMMAND[0], [*UNSHARE_COMMAND, sys.executable, *sys.orig_argv[1:]])
+
+
+def _kill_load_processes() -> None:
+    """After an error, they would retry for minutes."""
+    for process in multiprocessing.active_children():
+        process.kill()
 
 
 def _format_init_arguments(case: Case, network: CappedNetwork) -> list[str]:

@@ -66,7 +66,7 @@ class CappedNetwork(Network):
         """Return the bytes of each direction, and the sent and dropped packets of all queues."""
         counters = Counter[str]()
         for direction, command, interface in self._queues:
-            arguments = [*command, "-s", "-j", "qdisc", "show", "dev", interface]
+            arguments = [*command, "-s", "-j", "qdisc", "show", "dev", interface, "root"]
             [queue] = json.loads(subprocess.check_output(arguments))
             counters.update(packets=queue["packets"], drops=queue["drops"])
             counters[direction] += queue["bytes"]
