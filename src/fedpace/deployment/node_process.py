@@ -15,10 +15,15 @@ from fedpace.deployment.node_files import find_node_directory, load_node_config,
 from fedpace.runtime.allocator import configure_allocator
 from fedpace.server.node import run_node
 
+# The event loop releases the GIL for each TLS record of 16 KB. Beside a busy thread it waits this
+# long to get it back, and Python's default is 5 ms. See journal/publisher-event-loop.md.
+_SWITCH_INTERVAL_SECONDS = 0.0003
+
 
 def run_node_process(path: Path, *, log_level: str, stop_with_parent: bool) -> None:
     """Serve the node at `path` until SIGTERM or SIGINT."""
     configure_allocator()
+    sys.setswitchinterval(_SWITCH_INTERVAL_SECONDS)
     os.umask(0o077)  # A directory archive is outside the node's private directory.
     directory = find_node_directory(path)
     config = load_node_config(directory)

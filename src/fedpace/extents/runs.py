@@ -2,6 +2,7 @@
 
 import math
 from collections.abc import Iterable, Iterator, Sequence
+from typing import TypeVar
 
 import msgspec
 
@@ -24,24 +25,27 @@ class Span(msgspec.Struct, frozen=True, array_like=True, gc=False, forbid_unknow
 
 
 ByteRange = Extent | Span
+_Range = TypeVar("_Range", bound=ByteRange)
 # For each of several spans, the start and end offsets of the parts that one node has.
 StoredRanges = list[list[tuple[int, int]]]
 
 
 def group_into_runs(
-    extents: Iterable[Extent], *, max_run_bytes: float, max_gap_bytes: int
-) -> Iterator[list[Extent]]:
+    extents: Iterable[_Range], *, max_run_bytes: float, max_gap_bytes: int
+) -> Iterator[list[_Range]]:
     """Yield extents that lie close together in one file, in the order of their offsets."""
-    run: list[Extent] = []
+    run: list[_Range] = []
+    end = 0  # Of the run. A span can contain later items.
     for extent in sorted(extents, key=lambda item: (item.file_name, item.offset)):
         if run and (
             extent.file_name != run[0].file_name
             or extent.offset + extent.length - run[0].offset > max_run_bytes
-            or extent.offset - (run[-1].offset + run[-1].length) > max_gap_bytes
+            or extent.offset - end > max_gap_bytes
         ):
             yield run
-            run = []
+            run, end = [], 0
         run.append(extent)
+        end = max(end, extent.offset + extent.length)
     if run:
         yield run
 
@@ -53,12 +57,12 @@ def split_into_reads(
     return group_into_runs(extents, max_run_bytes=max_bytes, max_gap_bytes=_MAX_READ_GAP_BYTES)
 
 
-def split_into_contiguous_runs(extents: Iterable[Extent]) -> Iterator[list[Extent]]:
+def split_into_contiguous_runs(extents: Iterable[_Range]) -> Iterator[list[_Range]]:
     """Yield runs with less than a block between extents: for whole extents, only their padding."""
     return group_into_runs(extents, max_run_bytes=math.inf, max_gap_bytes=BLOCK_BYTES - 1)
 
 
-def build_span(run: Sequence[Extent]) -> Span:
+def build_span(run: Sequence[ByteRange]) -> Span:
     length = max(extent.offset + extent.length for extent in run) - run[0].offset
     return Span(run[0].file_name, run[0].offset, length, run[0].holders)
 

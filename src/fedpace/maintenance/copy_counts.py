@@ -13,7 +13,7 @@ from itertools import pairwise
 
 from fedpace.errors import FedpaceError
 from fedpace.extents.placement import COPY_COUNT
-from fedpace.extents.runs import Span, build_span, split_into_contiguous_runs
+from fedpace.extents.runs import ByteRange, Span, build_span, split_into_contiguous_runs
 from fedpace.extents.store import ExtentStore
 from fedpace.history.reader import LedgerView
 from fedpace.history.retention import (
@@ -23,7 +23,7 @@ from fedpace.history.retention import (
     iterate_history_extents,
 )
 from fedpace.history.seal_spans import read_spans
-from fedpace.ledger.records import Extent, Seal
+from fedpace.ledger.records import Seal
 from fedpace.ledger.seal_pages import SharedExtentFilter
 from fedpace.protocol.storage_status import CopyCounts
 
@@ -35,8 +35,29 @@ _BATCH_SPAN_COUNT = 512
 _RetainedSpan = tuple[float, Span]
 
 
+class UnsealedSpans:
+    """The spans of the records after the last seal. Repeated counts decode each record once."""
+
+    def __init__(self) -> None:
+        self._spans: list[Span] = []
+        self._sequence, self._seal_sequence = 0, -1
+
+    async def list_spans(self, retained: RetainedSet) -> list[Span]:
+        seal_sequence = retained.history.seals[-1].sequence
+        is_current = seal_sequence == self._seal_sequence
+        spans, sequence = (self._spans, self._sequence) if is_current else ([], 0)
+        async for extents in iterate_history_extents(retained.decode_unsealed_records(sequence)):
+            ranges: list[ByteRange] = [*spans, *extents]
+            spans = list(map(build_span, split_into_contiguous_runs(ranges)))
+        self._spans, self._sequence, self._seal_sequence = spans, retained.sequence, seal_sequence
+        return spans
+
+
 async def count_copies(
-    store: ExtentStore, ledger: LedgerView, is_reachable: Callable[[str], bool]
+    store: ExtentStore,
+    ledger: LedgerView,
+    is_reachable: Callable[[str], bool],
+    unsealed_spans: UnsealedSpans | None = None,
 ) -> CopyCounts:
     retention = Retention(store, ledger)
     retained = retention.capture_retained_set()
@@ -53,7 +74,7 @@ async def count_copies(
 
     batch: list[_RetainedSpan] = []
     with suppress(FedpaceError):  # An unreadable page of seals has been counted itself.
-        async for item in _iterate_spans(store, retained):
+        async for item in _iterate_spans(store, retained, unsealed_spans or UnsealedSpans()):
             batch.append(item)
             if len(batch) == _BATCH_SPAN_COUNT:
                 await count_batch(batch)
@@ -71,12 +92,11 @@ async def count_copies(
     return CopyCounts(bytes_by_copy_count, single_domain_bytes)
 
 
-async def _iterate_spans(store: ExtentStore, retained: RetainedSet) -> AsyncIterator[_RetainedSpan]:
-    unsealed_extents: set[Extent] = set()
-    async for extents in iterate_history_extents(retained.decode_unsealed_records()):
-        unsealed_extents.update(extents)
-    for run in split_into_contiguous_runs(unsealed_extents):
-        yield retained.history.seals[-1].sequence + 1, build_span(run)
+async def _iterate_spans(
+    store: ExtentStore, retained: RetainedSet, unsealed_spans: UnsealedSpans
+) -> AsyncIterator[_RetainedSpan]:
+    for span in await unsealed_spans.list_spans(retained):
+        yield retained.history.seals[-1].sequence + 1, span
     shared_filter = SharedExtentFilter()
     async for entry in retained.seals.iterate_entries(lambda _: True, is_newest_first=True):
         ledger_extents = set(entry.get_ledger_extents())

@@ -29,7 +29,7 @@ from fedpace.ledger.seal_pages import list_kept_extents
 from fedpace.maintenance.archived_files import ArchivedFile, ArchivedFiles
 from fedpace.maintenance.references import ExactFileReferences, FileReferences
 
-# A pass lists the directory, so passes are further apart on a node with many files.
+# A pass lists the directory and the live extents, so passes are further apart with many of them.
 _MINIMUM_INTERVAL_SECONDS = 0.5
 _INTERVAL_SECONDS_PER_FILE = 1e-4
 # Each version supersedes files only on the voters. Another node has hardly any garbage, unless its
@@ -189,7 +189,8 @@ class GarbageCollector:
         self.pinned_pruned_sequence = retained.history.pruned_sequence
         if replay_error is not None:
             raise replay_error
-        return _compute_interval_seconds(self._store, self._retention.ledger, file_count)
+        item_count = file_count + len(retained.live_extents)
+        return _compute_interval_seconds(self._store, self._retention.ledger, item_count)
 
     async def delete_verified_file(self, file_name: str) -> None:
         """Delete it now, since a hung earlier archive can delay the next pass for minutes."""
@@ -335,7 +336,7 @@ class PolicyStateCollector:
         return True
 
 
-def _compute_interval_seconds(store: ExtentStore, ledger: LedgerView, file_count: int) -> float:
+def _compute_interval_seconds(store: ExtentStore, ledger: LedgerView, item_count: int) -> float:
     metadata = ledger.state.metadata
     voter_names = [name for name, member in metadata.members.items() if member.is_voter]
     has_garbage = (
@@ -345,5 +346,5 @@ def _compute_interval_seconds(store: ExtentStore, ledger: LedgerView, file_count
     )
     return max(
         _MINIMUM_INTERVAL_SECONDS if has_garbage else _NON_VOTER_INTERVAL_SECONDS,
-        file_count * _INTERVAL_SECONDS_PER_FILE,
+        item_count * _INTERVAL_SECONDS_PER_FILE,
     )

@@ -8,7 +8,7 @@ from typing import NoReturn
 from fedpace.errors import FedpaceError
 from fedpace.extents.store import ExtentStore
 from fedpace.ledger.absences import can_log_absences
-from fedpace.maintenance.copy_counts import count_copies
+from fedpace.maintenance.copy_counts import UnsealedSpans, count_copies
 from fedpace.server.replica.heartbeats import HeartbeatMonitor
 from fedpace.server.replica.replica import Replica
 
@@ -21,7 +21,7 @@ _INTERVAL_SECONDS_PER_SEAL = 0.02
 async def run_copy_counter(
     replica: Replica, store: ExtentStore, monitor: HeartbeatMonitor
 ) -> NoReturn:
-    due_time, counted_names = 0.0, set[str]()
+    due_time, counted_names, unsealed_spans = 0.0, set[str](), UnsealedSpans()
     while True:
         await asyncio.sleep(_POLL_SECONDS)
         state = replica.state
@@ -33,7 +33,9 @@ async def run_copy_counter(
             store.status.copy_counts, due_time = None, 0.0
         elif time.monotonic() >= due_time or names != counted_names:
             with suppress(FedpaceError):  # Without a quorum, the last count stays.
-                store.status.copy_counts = await count_copies(store, replica, monitor.is_reachable)
+                store.status.copy_counts = await count_copies(
+                    store, replica, monitor.is_reachable, unsealed_spans
+                )
             seal_count = sum(entry.seal_count for entry in state.seals)
             due_time = (
                 time.monotonic() + _INTERVAL_SECONDS + _INTERVAL_SECONDS_PER_SEAL * seal_count
