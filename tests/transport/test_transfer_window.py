@@ -68,6 +68,22 @@ async def test_false_signal_does_not_throttle_fast_transfers():
     assert link.window.compute_job_wait_seconds() == 0
 
 
+async def test_false_signal_does_not_throttle_commits_between_sites():
+    link, load = SharedLink(4000), (100, None, TransferKind.UPLOAD, BODY_BYTES, 125_000)
+    link.window.limit.set_round_trip(0.08)
+    await offer_load(link, 4, load)
+    link.false_congestion = 3.0
+    assert (await offer_load(link, 10, load))[0][None] >= 99
+
+
+async def test_burst_of_each_step_makes_no_job_wait():
+    link, load = SharedLink(4000), (50, None, TransferKind.UPLOAD, BODY_BYTES, 125_000)
+    for second in range(20):
+        link.false_congestion = 2.5 * (second % 4 == 3)
+        await offer_load(link, 1, load)
+        assert link.window.compute_job_wait_seconds() == 0
+
+
 async def test_lasting_false_signal_throttles_slow_devices_only_for_a_while():
     link, load = SharedLink(4000, 60), (50, None, TransferKind.UPLOAD, BODY_BYTES, 31_250)
     await offer_load(link, 5, load)

@@ -6,6 +6,8 @@ import socket
 import time
 from typing import NoReturn, Protocol
 
+import structlog
+
 from fedpace.transport.link_probe import MAX_AGE_SECONDS, TARGET_DELAY_SECONDS, LinkState
 from fedpace.transport.plateau import PlateauDetector, read_interface_bytes
 from fedpace.transport.receive_buffers import restore_receive_buffer, restrict_receive_buffer
@@ -21,6 +23,9 @@ _OVERLOAD_WAIT_SECONDS = 1.0
 # A link that stays below this share of its recent rate for this long is not full.
 _FULL_RATE_SHARE, _FOREIGN_SECONDS = 0.5, 3.0
 _OFFSET_SECONDS = 30.0  # The time constant with which foreign congestion is forgotten.
+_LOG_INTERVAL_SECONDS = 10.0
+
+_logger = structlog.get_logger()
 
 
 class Window(Protocol):
@@ -57,7 +62,7 @@ class LinkSignal:
 
     def __init__(self, state: LinkState, sends: SendMonitor | None, process_count: int = 1) -> None:
         self._state, self._sends, self._process_count = state, sends, process_count
-        self._queue_time = -math.inf
+        self._queue_time = self._next_log_time = -math.inf
 
     def read_congestion(self, now: float) -> float:
         """Return what the probes and the copies show."""
@@ -91,8 +96,15 @@ class LinkSignal:
                 background.update_limit(now, congestion)
             if window.needs_signal() or background.needs_signal():
                 self._state.demand_time = now
-            if window.compute_wait_seconds(TransferKind.UPLOAD) > _OVERLOAD_WAIT_SECONDS:
-                self._state.overload_time = now
+            self._report_overload(now, window)
+
+    def _report_overload(self, now: float, window: TransferWindow) -> None:
+        if window.compute_wait_seconds(TransferKind.UPLOAD) > _OVERLOAD_WAIT_SECONDS:
+            self._state.overload_time = now
+        seconds = window.compute_wait_seconds()
+        if seconds > _OVERLOAD_WAIT_SECONDS and now >= self._next_log_time and window.is_limited():
+            self._next_log_time, limit = now + _LOG_INTERVAL_SECONDS, round(window.limit.count)
+            _logger.warning("limiting transfers", wait_seconds=round(seconds, 1), limit=limit)
 
 
 async def control_receive_buffers(listener: socket.socket, state: LinkState) -> NoReturn:

@@ -31,7 +31,7 @@ class Traffic:
 def read_interface_bytes(path: Path = Path("/proc/net/dev")) -> tuple[int, int]:
     """Return the bytes that all interfaces but loopback have received and sent, or zeros."""
     received_bytes = sent_bytes = 0
-    with suppress(OSError):
+    with suppress(OSError, ValueError, IndexError):
         for line in path.read_text().splitlines()[2:]:
             name, _, counters = line.rpartition(":")
             if name.strip() != "lo":
