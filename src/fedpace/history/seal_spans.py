@@ -4,19 +4,28 @@ Contiguous extents are merged, so a seal has about one span per file. The walk a
 garbage collection read these instead of decoding every record.
 """
 
+from collections.abc import Iterable
+
 from fedpace.errors import CorruptionError, FedpaceError
 from fedpace.extents.runs import ByteRange, Span, build_span, split_into_contiguous_runs
 from fedpace.history.reader import EncodedRecords, decode_records, read_sealed_records
 from fedpace.history.retention import iterate_history_extents
 from fedpace.history.seal_index import ReadExtentFunction
-from fedpace.ledger.records import Extent, Seal, decode_value, encode_value
+from fedpace.ledger.records import Extent, Record, Seal, decode_value, encode_value
 
 
 async def encode_spans(records: EncodedRecords) -> bytes:
-    extents: set[Extent] = set()
-    async for batch in iterate_history_extents(decode_records(records)):
-        extents.update(batch)
-    return encode_value([build_span(run) for run in split_into_contiguous_runs(extents)])
+    return encode_value(await build_spans(decode_records(records)))
+
+
+async def build_spans(
+    records: Iterable[tuple[int, Record]], earlier_spans: Iterable[Span] = ()
+) -> list[Span]:
+    """Each batch is merged first, since sorting all extents at once would block the event loop."""
+    spans = list(earlier_spans)
+    async for batch in iterate_history_extents(records):
+        spans += map(build_span, split_into_contiguous_runs(batch))
+    return list(map(build_span, split_into_contiguous_runs(spans)))
 
 
 async def read_spans(read_extent: ReadExtentFunction, seal: Seal) -> list[Span] | None:

@@ -13,16 +13,15 @@ from itertools import pairwise
 
 from fedpace.errors import FedpaceError
 from fedpace.extents.placement import COPY_COUNT
-from fedpace.extents.runs import ByteRange, Span, build_span, split_into_contiguous_runs
+from fedpace.extents.runs import Span, build_span
 from fedpace.extents.store import ExtentStore
 from fedpace.history.reader import LedgerView
 from fedpace.history.retention import (
     RetainedSet,
     Retention,
     get_retention_start_sequence,
-    iterate_history_extents,
 )
-from fedpace.history.seal_spans import read_spans
+from fedpace.history.seal_spans import build_spans, read_spans
 from fedpace.ledger.records import Seal
 from fedpace.ledger.seal_pages import SharedExtentFilter
 from fedpace.protocol.storage_status import CopyCounts
@@ -46,9 +45,7 @@ class UnsealedSpans:
         seal_sequence = retained.history.seals[-1].sequence
         is_current = seal_sequence == self._seal_sequence
         spans, sequence = (self._spans, self._sequence) if is_current else ([], 0)
-        async for extents in iterate_history_extents(retained.decode_unsealed_records(sequence)):
-            ranges: list[ByteRange] = [*spans, *extents]
-            spans = list(map(build_span, split_into_contiguous_runs(ranges)))
+        spans = await build_spans(retained.decode_unsealed_records(sequence), spans)
         self._spans, self._sequence, self._seal_sequence = spans, retained.sequence, seal_sequence
         return spans
 
