@@ -4,15 +4,17 @@ import asyncio
 import math
 import os
 from collections import Counter
+from types import SimpleNamespace
 
 import pytest
 
 from fedpace.errors import UnavailableError
-from fedpace.extents import remote
+from fedpace.extents import bandwidth, remote
 from fedpace.transport import peer_connection, peers, progress
 from fedpace.transport.background_transfers import run_in_background
 from fedpace.transport.background_window import MINIMUM_PIECE_BYTES, BackgroundWindow
 from tests.support.extent_cluster import StartStores
+from tests.support.waiting import wait_until_async
 
 DATA = os.urandom(1_000_001)
 
@@ -110,3 +112,26 @@ async def test_write_fails_once_its_bytes_have_stopped(
     slow_link.clear()
     with pytest.raises(UnavailableError, match="no answer"):
         await cluster["node1"].append("payload", [DATA])
+
+
+async def test_starting_nodes_read_a_snapshot_from_different_holders(start_stores, calls):
+    cluster = await start_stores(4)
+    blocks = [await cluster.append_to_all_holders("node1", "snapshot", [DATA]) for _ in range(16)]
+    with run_in_background():
+        for extent in blocks:
+            assert await cluster["node4"].read(extent) == DATA
+    assert len({node for node, name, _ in calls if name == "extent.read"}) > 1
+
+
+async def test_paths_keep_half_the_rate_of_new_payloads(start_stores: StartStores, monkeypatch):
+    clock = SimpleNamespace(monotonic=lambda: 0.0)
+    monkeypatch.setattr(bandwidth, "time", clock)
+    cluster = await start_stores(3)
+    for kind in ("payload", "model"):
+        await cluster.append_to_all_holders("node1", kind, [bytes(1 << 20)])
+    clock.monotonic, background = lambda: 2.0, cluster["node2"].locations.peers.background
+    await wait_until_async(lambda: cluster["node2"].locations.disk.new_payload_bytes)
+    get_minimum_rate = background.get_window(cluster.members["node1"])._get_minimum_rate
+    with background.require_rate(1000):
+        assert get_minimum_rate() == (1 << 18) + 1000
+    assert get_minimum_rate() == 1 << 18

@@ -15,7 +15,7 @@ class StorageConfig(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     max_file_bytes: PositiveInteger = 128 << 20
     # It also starts one at this age, or after a quarter of `retention.erase_after_days`.
     max_file_age_seconds: PositiveFloat = 600.0
-    # The rate at which the node fetches missing copies.
+    # The highest rate at which the node fetches missing copies.
     #
     # Woodmere writes 13 MB/s, so repair makes up for an hour of downtime in 12 minutes.
     repair_bytes_per_second: PositiveInteger = 64 << 20

@@ -52,11 +52,21 @@ class BackgroundTransfers:
     def __init__(self, get_minimum_rate: Callable[[], float]) -> None:
         """The paths in use share the bytes per second that `get_minimum_rate` returns."""
         self._get_minimum_rate = get_minimum_rate
+        self._required_rate = 0.0
         self._paths: dict[Member, _Path] = {}
         self._control_tasks: dict[Member, asyncio.Task[None]] = {}
 
     def get_window(self, member: Member) -> BackgroundWindow:
         return self._get_path(member).window
+
+    @contextmanager
+    def require_rate(self, bytes_per_second: float) -> Iterator[None]:
+        """Raise each path's minimum rate, for a transfer that the node waits for."""
+        self._required_rate += bytes_per_second
+        try:
+            yield
+        finally:
+            self._required_rate -= bytes_per_second
 
     async def probe_idle_paths(self, list_members: Callable[[], Sequence[Member]]) -> NoReturn:
         """Learn each path's round trip beforehand, since a rebuild may start on a full link."""
@@ -112,7 +122,7 @@ class BackgroundTransfers:
         return self._paths[member]
 
     def _compute_minimum_path_rate(self) -> float:
-        return self._get_minimum_rate() / max(len(self._control_tasks), 1)
+        return self._required_rate + self._get_minimum_rate() / max(len(self._control_tasks), 1)
 
     def _start_control(self, member: Member) -> None:
         if member not in self._control_tasks:

@@ -1,11 +1,13 @@
-"""A join's timeout counts only the time without progress."""
+"""A slow link prolongs a join or a node's catch-up, but does not make it start over."""
 
 from unittest.mock import AsyncMock, Mock
 
 import pytest
 
-from fedpace.log.etcd import catch_up, membership
+from fedpace.errors import UnavailableError
+from fedpace.log.etcd import catch_up, follower, membership
 from fedpace.log.etcd.directory import MemberDirectory
+from fedpace.log.etcd.keyspace import Position
 from fedpace.log.etcd.member import LocalMember
 
 
@@ -60,3 +62,23 @@ async def test_leaders_queue_is_dropped_once_for_each_stalled_index(monkeypatch)
     with pytest.raises(EOFError):
         await joiner._drop_repeated_entries(1, [])
     assert dropped_indexes == [5, 8]
+
+
+async def test_follower_reads_fewer_records_after_a_timeout(monkeypatch):
+    """The link carries at most 20 records within a request's timeout."""
+    counts = []
+
+    async def read_records(_, after, count):
+        counts.append(count)
+        assert len(counts) < 20
+        if count > 20:
+            raise UnavailableError("no answer")
+        return [b"record"] * count, Position(after.version + count, after.revision + count)
+
+    monkeypatch.setattr(follower, "RETRY_SECONDS", 0)
+    monkeypatch.setattr(follower.Follower, "_read_records", read_records)
+    for name in ("_maintain_watch", "_poll_head"):
+        monkeypatch.setattr(follower.Follower, name, AsyncMock())
+    batches = follower.Follower(Mock(), Mock(), Position(999, 999)).follow_records(Position(0, 0))
+    assert [len(await anext(batches)) for _ in range(4)] == [4, 16, 16, 16]
+    await batches.aclose()

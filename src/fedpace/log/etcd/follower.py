@@ -78,6 +78,7 @@ class Follower:
                     except CompactedError as error:
                         raise TrimmedError(f"the records after {position} were trimmed") from error
                     except UnavailableError:
+                        read_count = max(1, read_count // 4)  # It may not fit a slow link.
                         await asyncio.sleep(RETRY_SECONDS)
                     else:
                         read_count = keyspace.compute_read_count(records, read_count)

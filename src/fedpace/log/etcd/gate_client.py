@@ -38,6 +38,7 @@ from fedpace.log.etcd.gate_messages import (
 from fedpace.log.etcd.membership import EtcdMember
 from fedpace.log.etcd.raft_log import LogTail
 from fedpace.transport.peers import PeerClient, PeerHandler
+from fedpace.transport.progress import TransferProgress
 
 _Message = TypeVar("_Message")
 
@@ -169,6 +170,11 @@ class GateClient:
             data = await asyncio.shield(start_task(self._own_handlers[call](body)))
         elif (voter := self.voters.get(name)) is None:
             raise UnavailableError(f"node={name} is not among the voters {sorted(self.voters)}")
+        elif call in (READ_LOG_CALL, EXTEND_LOG_CALL):  # Each carries megabytes.
+            client, progress = self._peer_client, TransferProgress()
+            data = bytes(
+                await client.call_with_buffers(voter, call, [body], timeout_seconds, progress)
+            )
         else:
             data = await self._peer_client.call(voter, call, body, timeout_seconds=timeout_seconds)
         return msgspec.msgpack.decode(data, type=response_type)

@@ -47,6 +47,8 @@ from fedpace.transport.background_transfers import run_in_background
 
 RETRY_SECONDS = 0.2
 _APPLY_TIMEOUT_SECONDS = 5.0
+# The snapshot's transfer yields to other traffic only down to the rate that takes this long.
+_MAX_LOADING_SECONDS = 30.0
 # With one, a request would wait for the rest of an operation's round trip and then for its own.
 # With more, batches would not grow on a busy node. Between sites that wait is idle time.
 _MAX_CONCURRENT_OPERATIONS, _MAX_DISTANT_OPERATIONS = 2, 6
@@ -170,8 +172,7 @@ class Replica:
                 )
                 self._store.set_archive(root.archive_url)
                 try:
-                    with run_in_background():
-                        self.state = await read_sealed_state(self._store.read, root.seal)
+                    self.state = await self._read_state(root.seal)
                     break
                 except CorruptionError:
                     # A snapshot may be deleted once the manifest names a newer one.
@@ -183,6 +184,12 @@ class Replica:
         self._unsealed_records, self.unsealed_bytes = [], 0
         self._configure_store()
         self._notify_change()
+
+    async def _read_state(self, seal: records.Seal) -> LedgerState:
+        byte_count = sum(extent.length for extent in (seal.snapshot, *seal.get_table_extents()))
+        background = self._store.locations.peers.background
+        with run_in_background(), background.require_rate(byte_count / _MAX_LOADING_SECONDS):
+            return await read_sealed_state(self._store.read, seal)
 
     async def run(self) -> None:
         async with asyncio.TaskGroup() as group:
