@@ -41,6 +41,8 @@ async def test_export_needs_fewer_than_two_requests_per_seal(start_maintained, t
     _, source, requests = await create_history(start_maintained, SEAL_COUNT)
     await write_export(source, tmp_path / "export")
     assert len(requests) < 2 * SEAL_COUNT
+    # The first snapshot's metadata, the seals' extents, and the payloads with the models.
+    assert len(requests) <= 3 + bool(source.history.policy_state)
 
 
 async def test_readers_of_a_paged_history_share_requests_among_seals(start_maintained, tmp_path):

@@ -6,6 +6,7 @@ import msgspec
 import pytest
 
 from fedpace.aggregation.checkpoint import decode_policy, encode_policy
+from fedpace.deployment import parallel_verification
 from fedpace.deployment.connection import load_connection
 from fedpace.errors import CorruptionError
 from fedpace.history.export import open_export
@@ -14,6 +15,7 @@ from fedpace.ledger.records import decode_value, encode_value
 from tests.server.test_history import UPDATE_COUNT, start_with_history
 from tests.support.installations import run_fedpace, send_request
 from tests.support.traffic import run_json, upload_and_resolve
+from tests.support.waiting import wait_until_async
 
 
 @pytest.fixture(scope="module")
@@ -33,6 +35,44 @@ def test_report_does_not_depend_on_the_process_count(directories, name, process_
     report = run_json("verify", directories[name], "--processes", process_count)
     assert (report["first_version"], report["last_version"]) == (0, UPDATE_COUNT + 5)
     assert (report["version_count"], report["update_count"]) == (UPDATE_COUNT + 6, UPDATE_COUNT + 4)
+
+
+@pytest.mark.parametrize(("name", "expected_count"), [("installation", 2), ("export", 32)])
+def test_short_history_of_a_running_installation_has_one_range_per_process(
+    directories, monkeypatch, name, expected_count
+):
+    range_counts = []
+
+    async def choose_one_range(source, first_seal, count):
+        range_counts.append(count)
+        return [first_seal]
+
+    monkeypatch.setattr(parallel_verification, "_choose_boundaries", choose_one_range)
+    monkeypatch.setattr(parallel_verification, "configure_allocator", lambda: None)
+    asyncio.run(
+        parallel_verification.verify_in_parallel(
+            directories[name], from_version=0, process_count=2, on_progress=lambda *_: None
+        )
+    )
+    assert range_counts == [expected_count]
+
+
+async def test_small_versions_share_their_round_trips(directories):
+    source, is_released, waiting_reads = open_export(directories["export"]), asyncio.Event(), []
+
+    async def read_extents(extents):
+        if extents[0].file_name.startswith("payload"):
+            waiting_reads.append(extents)
+            await is_released.wait()
+        return await source.read_extents(extents)
+
+    first_seal = await source.find_start_seal()
+    replay = asyncio.create_task(
+        verify_range(source._replace(read_extents=read_extents), first_seal, None)
+    )
+    await wait_until_async(lambda: len(waiting_reads) >= 12)  # One for each version.
+    is_released.set()
+    assert (await replay).last_version == source.history.version
 
 
 def change_last_device(data):

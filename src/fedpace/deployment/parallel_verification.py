@@ -26,12 +26,19 @@ from fedpace.history.export_contents import (
 from fedpace.history.reader import History, HistorySource
 from fedpace.history.verification import VerificationReport, find_replay_start, verify_range
 from fedpace.ledger.records import Seal
+from fedpace.ledger.seal_pages import get_last_seal
+from fedpace.ledger.snapshot import decode_snapshot_metadata
 from fedpace.runtime.allocator import configure_allocator
 from fedpace.runtime.child_process import ChildExitedError, ChildProcess, serve_calls, start_process
 from fedpace.runtime.cores import get_core_count
 
 # Every range reads two snapshots. With fewer ranges, the slowest one would leave cores idle.
 _RANGES_PER_PROCESS = 16
+# From a running installation, a range also costs ten requests in sequence. A process therefore gets
+# several only if each has this much work, in bytes of float32 updates: about a second.
+_RANGE_BYTES = 1 << 30
+_MINIMUM_UPDATE_BYTES = 32 << 10
+_UPDATES_PER_STEP = 100  # The work of one version's step, in updates.
 # A process holds the reads ahead of its replay, and at the end of a range two states.
 _PROCESS_BYTES = 400 << 20
 _SNAPSHOT_COPY_COUNT = 3
@@ -81,7 +88,11 @@ async def _verify_source(
 ) -> VerificationReport:
     history, first_seal = source.history, await find_replay_start(source, from_version)
     process_count = process_count or _choose_process_count(history)
-    seals = await _choose_boundaries(source, first_seal, _RANGES_PER_PROCESS * process_count)
+    range_count = _RANGES_PER_PROCESS * process_count
+    if not is_export(directory):
+        work_bytes = await _estimate_work_bytes(source, first_seal)
+        range_count = min(max(work_bytes // _RANGE_BYTES, process_count), range_count)
+    seals = await _choose_boundaries(source, first_seal, range_count)
     if process_count == 1 or len(seals) == 1:
         return await verify_range(
             source,
@@ -127,6 +138,14 @@ def _choose_process_count(history: History) -> int:
     extents = seal.get_extents() if isinstance(seal, Seal) else []
     process_bytes = _PROCESS_BYTES + _SNAPSHOT_COPY_COUNT * sum(item.length for item in extents)
     return max(1, min(get_core_count(), psutil.virtual_memory().available // process_bytes))
+
+
+async def _estimate_work_bytes(source: HistorySource, first_seal: Seal) -> int:
+    last_seal = get_last_seal(source.history.seals)
+    metadata = decode_snapshot_metadata(await source.read_extent(first_seal.snapshot_metadata))
+    update_count = last_seal.update_count - first_seal.update_count
+    update_count += _UPDATES_PER_STEP * (last_seal.version - first_seal.version)
+    return update_count * max(4 * metadata.schema.size, _MINIMUM_UPDATE_BYTES)
 
 
 async def _choose_boundaries(source: HistorySource, first_seal: Seal, count: int) -> list[Seal]:

@@ -243,7 +243,8 @@ class _Copier:
                     await self._forget_pruned_extents(source)
                 else:
                     self.missing_extents.clear()
-                    async for version, extents in iterate_exported_extents(source):
+                    copy = open_files(source.history, self._files.directory)
+                    async for version, extents in iterate_exported_extents(source, copy):
                         await self.copy_extents(extents)
                         on_progress(version)
                     is_copied = True

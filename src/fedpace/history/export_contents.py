@@ -3,7 +3,6 @@
 import asyncio
 from collections import Counter
 from collections.abc import AsyncIterator, Awaitable, Callable, Iterable, Iterator
-from contextlib import suppress
 from typing import NamedTuple
 
 from fedpace.errors import CorruptionError
@@ -21,8 +20,8 @@ from fedpace.history.retention import (
     list_live_extents,
 )
 from fedpace.history.salvage import find_replayable_seal
-from fedpace.history.seal_index import SealIndex, read_page
-from fedpace.ledger.records import Extent, Record, Seal, SealEntry
+from fedpace.history.seal_index import open_intact_seal_index
+from fedpace.ledger.records import Extent, Record, Seal
 from fedpace.ledger.seal_pages import SharedExtentFilter
 from fedpace.ledger.snapshot import decode_snapshot_metadata
 from fedpace.ledger.state import LedgerState, Metadata
@@ -33,43 +32,58 @@ _BATCH_EXTENT_COUNT = _MAX_CONCURRENT_GROUPS * MAX_GROUP_SIZE
 _BATCH_BYTES = 64 << 20
 _ADVICE = "copy the export again, or write a new one"
 
+_Batch = tuple[int, list[Extent]]
 _Copies = dict[Extent, bytes | memoryview]
 
 
 async def iterate_exported_extents(
-    source: HistorySource,
-) -> AsyncIterator[tuple[int, list[Extent]]]:
-    """Yield the version reached and further extents. The current policy state is not among them."""
-    history, start_seal = source.history, await source.find_start_seal()
+    source: HistorySource, copy: HistorySource | None = None
+) -> AsyncIterator[_Batch]:
+    """Yield the version reached and further extents. The current policy state is not among them.
+
+    If the caller adds each batch to `copy` before it takes the next, the records are read there.
+    """
+    start_seal = await source.find_start_seal()
+    async for batch in _merge_batches(_iterate_seal_extents(source, start_seal)):
+        yield batch
+    if source.history.has_payloads:
+        async for batch in _merge_batches(_iterate_record_extents(copy or source, start_seal)):
+            yield batch
+
+
+async def _iterate_seal_extents(source: HistorySource, start_seal: Seal) -> AsyncIterator[_Batch]:
+    history = source.history
     if history.has_payloads:
         metadata = decode_snapshot_metadata(await source.read_extent(start_seal.snapshot_metadata))
     else:
         metadata = (await source.read_final_state()).metadata
     yield start_seal.version, _list_required_extents(metadata)
+    # A damaged page is yielded before it is read, so the caller counts it as missing.
+    index, shared_filter = (
+        open_intact_seal_index(history.seals, source.read_extent),
+        SharedExtentFilter(),
+    )
+    async for entry in index.iterate_entries(lambda _: True):
+        yield start_seal.version, shared_filter.list_new_extents(entry, start_seal.sequence)
 
-    async def read_intact_page(extent: Extent) -> list[SealEntry]:
-        """A damaged page has been yielded already, so the caller counts it as missing."""
-        with suppress(CorruptionError):
-            return await read_page(source.read_extent, extent)
-        return []
 
-    shared_filter, extents, byte_count = SharedExtentFilter(), list[Extent](), 0
-    async for entry in SealIndex(history.seals, read_intact_page).iterate_entries(lambda _: True):
-        extents += (new_extents := shared_filter.list_new_extents(entry, start_seal.sequence))
+async def _iterate_record_extents(source: HistorySource, start_seal: Seal) -> AsyncIterator[_Batch]:
+    seals = source.open_seal_index().iterate_seals_after(start_seal.sequence)
+    async for group in source.iterate_record_groups(seals):
+        for seal, records in group:
+            yield seal.version, await _list_extents(decode_records(records))
+    yield source.history.version, await _list_extents(decode_records(source.history.records))
+
+
+async def _merge_batches(batches: AsyncIterator[_Batch]) -> AsyncIterator[_Batch]:
+    version, extents, byte_count = 0, list[Extent](), 0
+    async for version, new_extents in batches:
+        extents += new_extents
         byte_count += sum(extent.length for extent in new_extents)
         if len(extents) >= _BATCH_EXTENT_COUNT or byte_count >= _BATCH_BYTES:
-            yield start_seal.version, extents
-            extents, byte_count = [], 0
-    yield start_seal.version, extents
-    if history.has_payloads:
-        seals = source.open_seal_index().iterate_seals_after(start_seal.sequence)
-        async for group in source.iterate_record_groups(seals):
-            version, extents = start_seal.version, []
-            for seal, records in group:
-                version = seal.version
-                extents += await _list_extents(decode_records(records))
             yield version, extents
-        yield history.version, await _list_extents(decode_records(history.records))
+            extents, byte_count = [], 0
+    yield version, extents
 
 
 async def read_in_groups(

@@ -6,9 +6,10 @@ the reads that each version will need. Small versions would otherwise cost a rou
 
 import asyncio
 from collections import deque
-from collections.abc import Callable, Collection, Coroutine
+from collections.abc import Callable, Collection, Coroutine, Iterable
 from contextlib import aclosing
 from dataclasses import replace
+from functools import partial
 from typing import Any, NamedTuple, TypeVar
 
 import msgspec
@@ -38,7 +39,8 @@ from fedpace.policy.registry import check_policy_is_allowed
 _Result = TypeVar("_Result")
 
 # Each read holds one group of segments (8 MiB, or one larger segment) or one version's weights.
-_MAX_READ_AHEAD_COUNT = 16
+# It takes one slot, or three if it is large. Small reads mostly wait for round trips.
+_READ_AHEAD_SLOT_COUNT, _LARGE_READ_SLOT_COUNT, _LARGE_READ_BYTES = 48, 3, 2 << 20
 # Summation releases the interpreter lock.
 _MAX_CONCURRENT_SUMS = 3
 
@@ -84,7 +86,8 @@ class _ReadAhead:
         allowed_policies: Collection[str],
     ) -> None:
         self._source, self._allowed_policies = source, allowed_policies
-        self._queue: asyncio.Queue[Any] = asyncio.Queue(_MAX_READ_AHEAD_COUNT)
+        self._queue: asyncio.Queue[tuple[Any, int]] = asyncio.Queue()  # With the item's slots.
+        self._slots = asyncio.Semaphore(_READ_AHEAD_SLOT_COUNT)
         self._tasks: set[asyncio.Task[Any]] = set()
         self.start_task(self._produce_items(state, last_seal))
 
@@ -94,7 +97,9 @@ class _ReadAhead:
 
     async def get_item(self) -> Any:
         """Return the next item, or None at the end. Errors are raised in the order of replay."""
-        item = await self._queue.get()
+        item, slot_count = await self._queue.get()
+        for _ in range(slot_count):
+            self._slots.release()
         if isinstance(item, Exception):
             raise item
         return await self.finish_task(item) if isinstance(item, asyncio.Task) else item
@@ -121,8 +126,8 @@ class _ReadAhead:
                 if state.metadata.version != version:
                     await self._start_reads(state, state.get_current_entry(), publication)
         except Exception as error:
-            await self._queue.put(error)
-        await self._queue.put(None)
+            self._queue.put_nowait((error, 0))
+        self._queue.put_nowait((None, 0))
 
     async def _start_reads(
         self,
@@ -138,14 +143,26 @@ class _ReadAhead:
             for sequence, *header in rows[["segment", "offset", "encoding", "digest"]].tolist():
                 headers.setdefault(sequence, []).append(tuple(header))
         groups = list(group_extents(headers, segments.__getitem__))
-        await self._queue.put(_Version(entry, publication, len(groups)))
+        self._queue.put_nowait((_Version(entry, publication, len(groups)), 0))
         for sequences in groups:
             extents = {sequence: segments[sequence] for sequence in sequences}
-            await self._queue.put(self.start_task(self._read_group(schema, extents, headers)))
+            await self._add_read(
+                partial(self._read_group, schema, extents, headers), extents.values()
+            )
         # This also checks that the stored weights, which devices download, have their digests.
-        read = self._source.read_extent
-        stored = read_checkpoint(read, schema, entry.training, entry.inference)
-        await self._queue.put(self.start_task(stored))
+        read, weights = self._source.read_extent, (entry.training, entry.inference)
+        await self._add_read(
+            partial(read_checkpoint, read, schema, *weights), [item.extent for item in weights]
+        )
+
+    async def _add_read(
+        self, read: Callable[[], Coroutine[Any, Any, object]], extents: Iterable[Extent]
+    ) -> None:
+        is_large = sum(extent.length for extent in extents) > _LARGE_READ_BYTES
+        slot_count = _LARGE_READ_SLOT_COUNT if is_large else 1
+        for _ in range(slot_count):
+            await self._slots.acquire()
+        self._queue.put_nowait((self.start_task(read()), slot_count))
 
     async def _read_group(
         self, schema: ModelSchema, extents: dict[int, Extent], headers: _PayloadHeaders
