@@ -14,6 +14,7 @@ from functools import partial
 from typing import NamedTuple
 
 from fedpace.transport.buffers import BLOCK_BYTES
+from fedpace.transport.link_probe import TARGET_DELAY_SECONDS
 
 MINIMUM_PIECE_BYTES, _MAX_PIECE_BYTES = 32 << 10, 2 << 20
 # For this long after a congestion, a full window has several pieces, so that one is on the link
@@ -23,10 +24,12 @@ _CONGESTION_MEMORY_SECONDS, _PIECE_COUNT = 30.0, 3
 _MINIMUM_LIMIT_BYTES, _MAX_LIMIT_BYTES = 8 << 10, 32 << 20
 # After this long without a transfer, the limit starts within these bounds.
 _IDLE_SECONDS, _MINIMUM_INITIAL_BYTES, _MAX_INITIAL_BYTES = 2.0, 256 << 10, 1 << 20
-_MAX_CONGESTION, _HIGH_CONGESTION = 0.5, 2.5
-_DECREASE_RATIO, _FAST_DECREASE_RATIO = 0.85, 0.7
-# Of the bytes that have arrived, this share is added to the limit after a recent congestion.
-_INCREASE_SHARE, _RECOVERY_SECONDS = 0.15, 2.0
+_MAX_CONGESTION = 0.5
+# The interval is about the time in which the signal follows a change.
+_MINIMUM_DECREASE_SHARE, _MAX_DECREASE_SHARE, _DECREASE_INTERVAL_SECONDS = 0.15, 0.5, 0.14
+# The limit grows by the bytes that arrive. For this long after a congestion it grows by a share of
+# them, which is larger while the queue is empty.
+_RECOVERY_SECONDS, _INCREASE_SHARE, _FAST_INCREASE_SHARE = 2.0, 0.15, 0.3
 # A short queue drops packets instead of delaying them. It shows as a slow piece beside this much.
 _SHORT_QUEUE_CONGESTION, _SLOW_PIECE_SECONDS = 0.1, 0.5
 # Congestion that outlasts this much yielding without a gap is that of a longer route, or of traffic
@@ -58,6 +61,7 @@ class BackgroundWindow:
         self._resume_time = self._queue_time = self._update_time = -math.inf
         self._completed_bytes = 0  # Since the last update.
         self._bytes_per_second = self._piece_seconds = 0.0
+        self._decrease_time = -math.inf
         self._was_full = False
         self._base_congestion = 0.0
         self._excess_time = self._least_excess = math.inf  # Of the current congestion.
@@ -111,10 +115,11 @@ class BackgroundWindow:
             )
             self._piece_seconds = 0.0
         elif self._must_yield(now, congestion):
-            ratio = _FAST_DECREASE_RATIO if congestion > _HIGH_CONGESTION else _DECREASE_RATIO
-            self.limit_bytes = max(self.limit_bytes * ratio, _MINIMUM_LIMIT_BYTES)
+            self._decrease_limit(now, congestion)
         elif self._was_full:
-            share = _INCREASE_SHARE if now < self._congestion_time + _RECOVERY_SECONDS else 1.0
+            share = 1.0
+            if now < self._congestion_time + _RECOVERY_SECONDS:
+                share = _INCREASE_SHARE if self._queue_time == now else _FAST_INCREASE_SHARE
             added_bytes = share * min(self._completed_bytes, self.limit_bytes)
             self.limit_bytes = min(self.limit_bytes + added_bytes, _MAX_LIMIT_BYTES)
         self._update_time, self._completed_bytes, self._was_full = now, 0, False
@@ -124,6 +129,14 @@ class BackgroundWindow:
             if now - lease.start_time < LEASE_SECONDS
         }
         self._start_waiters()
+
+    def _decrease_limit(self, now: float, congestion: float) -> None:
+        """Remove the share of a piece's time that it waited in the queue."""
+        if now >= self._decrease_time + _DECREASE_INTERVAL_SECONDS:
+            waiting_share = congestion * TARGET_DELAY_SECONDS / max(self._piece_seconds, 1e-3)
+            share = min(max(waiting_share, _MINIMUM_DECREASE_SHARE), _MAX_DECREASE_SHARE)
+            self.limit_bytes = max(self.limit_bytes * (1 - share), _MINIMUM_LIMIT_BYTES)
+            self._decrease_time = now
 
     def _subtract_base(self, now: float, congestion: float) -> float:
         self._base_congestion = min(self._base_congestion, congestion)
