@@ -36,7 +36,7 @@ _SHORT_QUEUE_CONGESTION, _SLOW_PIECE_SECONDS = 0.1, 0.5
 # that does not yield. Only what exceeds it counts from then on.
 _REBASE_SECONDS = 5.0
 _RATE_SECONDS = 1.0  # The rate is an average over about this long.
-_MAX_PAUSE_SECONDS = 5.0
+_MAX_PAUSE_SECONDS, _TIMER_MARGIN_SECONDS = 5.0, 0.002
 # A slot expires, so that a paused peer or a slow reader does not block the other transfers.
 LEASE_SECONDS = 3.0
 
@@ -172,6 +172,8 @@ class BackgroundWindow:
                     lease.byte_count / max(self._get_minimum_rate(), 1.0),
                 )
                 self._resume_time = lease.start_time + period_seconds
+                delay_seconds = self._resume_time - now + _TIMER_MARGIN_SECONDS
+                asyncio.get_running_loop().call_later(delay_seconds, self._start_waiters)
         self._start_waiters()
 
     def _start_waiters(self) -> None:
