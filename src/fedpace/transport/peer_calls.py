@@ -28,25 +28,17 @@ async def send_call(
     call: Call[RequestType, ResultType],
     request: RequestType,
     timeout_seconds: float,
+    progress: TransferProgress | None = None,
 ) -> ResultType:
-    """After UnavailableError the handler may or may not have run."""
-    body = await client.call(
-        member, call.name, encode_value(request), timeout_seconds=timeout_seconds
-    )
-    result: ResultType = decode_value(body, call.result_type)
-    return result
+    """After UnavailableError the handler may or may not have run.
 
-
-async def send_bulk_call(
-    client: PeerClient,
-    member: Member,
-    call: Call[RequestType, ResultType],
-    request: RequestType,
-    timeout_seconds: float,
-) -> ResultType:
-    """As `send_call`, but it continues beyond `timeout_seconds` while its bytes are moving."""
-    body = await client.call_with_buffers(
-        member, call.name, [encode_value(request)], timeout_seconds, TransferProgress()
-    )
+    With `progress`, the call continues beyond `timeout_seconds` while its bytes are moving.
+    """
+    body: bytes | memoryview
+    data = encode_value(request)
+    if progress is None:
+        body = await client.call(member, call.name, data, timeout_seconds=timeout_seconds)
+    else:
+        body = await client.call_with_buffers(member, call.name, [data], timeout_seconds, progress)
     result: ResultType = decode_value(body, call.result_type)
     return result

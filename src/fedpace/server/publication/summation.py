@@ -30,8 +30,9 @@ from fedpace.server.publication.sum_tree import (
 from fedpace.server.replica.heartbeats import HeartbeatMonitor
 from fedpace.server.replica.replica import Replica
 from fedpace.transport.calls import Call, RequestType, ResultType
-from fedpace.transport.peer_calls import send_bulk_call, serve_call
+from fedpace.transport.peer_calls import send_call, serve_call
 from fedpace.transport.peers import PeerClient, PeerServer
+from fedpace.transport.progress import TransferProgress
 
 
 class _Reply(msgspec.Struct):
@@ -140,7 +141,9 @@ class Summation:
         member = self._replica.state.members.get(name)
         if member is None or self._peer_client is None:
             return None
-        result = send_bulk_call(self._peer_client, member, call, request, timeout_seconds)
+        result = send_call(
+            self._peer_client, member, call, request, timeout_seconds, TransferProgress()
+        )
         return await self._await_answer(name, result)
 
     async def _await_answer(
