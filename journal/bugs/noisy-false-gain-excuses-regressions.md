@@ -10,19 +10,21 @@
 
 The table has the served loss over its minimum, after 50 versions that are each 1% worse. It shows the worst of two or three seeds, with 500 validators whose levels differ.
 
-| False report | Share | Before | Outliers only | Wider tolerance if most outliers repeat | Also clusters (shipped) |
+| False report | Share | Before | Outliers only | Wider tolerance if most outliers repeat | Also clusters |
 |---|---|---|---|---|---|
 | 1.0 and 0.6, 10% of noise | 1/3 | 1.63 | 1.07 | 1.02 | 1.06 |
 | Half of the true loss for the candidate | 1/3 | 1.63 | 1.10 | 1.05 | 1.04 |
 | 9.0 and 8.5, 1% of noise | 1/3 | 1.63 | 1.40 | 1.43 | 1.03 |
 | 0.40 and 0.36, 1% of noise | 1/3 | 1.63 | 1.63 | 1.63 | 1.06 |
 
-A third of the fleet is sometimes half of a sample, and then no outlier. The last column therefore also discards a cluster of reports near one stored gain. With a fifth of the validators, all seven kinds of false report stayed within 1.03.
+A third of the fleet is sometimes half of a sample, and then no outlier. The last column therefore also discards a cluster of reports near one stored gain.
+
+**Regression.** That version made a better candidate `worse` in an honest fleet with heavy-tailed noise, since it discarded large gains and kept large rises (`test_gain_of_25_percent_is_served_within_36_versions`). Outliers now count only if they clearly outnumber the outlying rises, and if their relative gain is twice the median one. Honest heavy-tailed fleets then lost no report, and one with exponential noise lost 0.2%. The four rows above became 1.02, 1.02, 1.03 and 1.05. With a fifth of the validators, 20 of 21 runs stayed within 1.05, and one reached 1.06.
 
 **Rejected, by argument.** Comparing the sum of the accepted gains with the measured served loss needs no matching, but that mean has an error of 25% in a small trial, and a drift changes it too.
 
-**Still open.** A third of the validators with a false gain within the others' noise excused up to 12% (40 validators, an expected failure).
+**Still open.** A third of the validators with a false gain within the others' noise excused up to 14% (40 validators, an expected failure).
 
-**Cost.** A minority whose data drifts, so that it really repeats the same gain, counts only when that gain has grown. In 16 synthetic runs in which only a minority really gained, the mean served loss over the newest one's was up to 0.07 higher in two runs, and 0.06 lower in one.
+**Cost.** A minority whose data drifts, so that it really repeats the same gain, counts only when that gain has grown. In 16 synthetic runs in which only a minority really gained, the mean served loss over the newest one's was up to 0.07 higher in two runs, and within 0.02 in the others.
 
 **Tests.** `tests/serving/test_constant_reports.py`, and `test_constant_false_gain_of_a_fifth_serves_no_growing_regression`.

@@ -4,6 +4,7 @@ Both send the same reports in one trial. After an acceptance, only the firmware 
 again, although the served weights should now have its candidate's loss.
 """
 
+import math
 from collections import Counter
 from collections.abc import Sequence
 
@@ -14,8 +15,9 @@ from fedpace.serving.state import Comparison, ServingGate
 _MAX_CONSTANT_COUNT = 64
 # Of the median distance from the median change, which is 0.67 deviations of normal changes.
 _OUTLIER_RATIO = 4.5
+_ASYMMETRY_RATIO = 3  # Of the outlying gains to the outlying rises.
 # Of an accepted gain: a report repeats it if both of its losses are this close. The second share
-# applies if most outliers repeat one, since a single false gain can outweigh the other reports.
+# applies if many reports repeat one, since a single false gain can outweigh the other reports.
 _TOLERANCE_SHARE, _WIDE_TOLERANCE_SHARE = 0.25, 0.75
 _CLUSTER_SHARE, _CLUSTER_COUNT = 0.15, 4  # So many reports are not near one gain by chance.
 
@@ -24,12 +26,17 @@ def record_constants(gate: ServingGate, trial: Comparison) -> None:
     """Call it when the validation `trial` has accepted its candidate."""
     reports = [item.observation for item in trial.invitations.values() if item.observation]
     pairs = [get_loss_pair(1.0, item) for item in reports]
-    counts, limit = Counter(pairs), _compute_outlier_limit(pairs)
+    counts, (limit, rise_limit) = Counter(pairs), _compute_outlier_limits(pairs)
+    gains = {pair for pair in pairs if pair.candidate - pair.served < limit}
+    # Heavy-tailed noise has outliers on both sides. Discarding only its gains would show a harm.
+    rise_count = sum(pair.candidate - pair.served > rise_limit for pair in pairs)
+    is_asymmetric = len(gains) > _ASYMMETRY_RATIO * rise_count
+    # Large losses that fall by the same share as the others are no exception.
+    ratio_limit = 2 * compute_quantile(list(map(_compute_change_ratio, pairs)), 0.5)
     constants = gate.accepted_constants
-    for pair in counts:
-        change = pair.candidate - pair.served
-        is_suspect = change < (0 if counts[pair] > 1 else limit) and pair.served < MAX_LOSS
-        if is_suspect:
+    for pair, count in counts.items():
+        is_outlier = is_asymmetric and pair in gains and _compute_change_ratio(pair) < ratio_limit
+        if (is_outlier or count > 1) and pair.candidate < pair.served < MAX_LOSS:
             # A constant that is still reported moves to the end, so that it is dropped last.
             constant = _find_constant(constants, pair, limit) or (pair.served, pair.candidate)
             constants = [item for item in constants if item != constant] + [constant]
@@ -49,19 +56,27 @@ def remove_constants(gate: ServingGate, pairs: list[LossPair]) -> list[LossPair]
     others = [pair for pair in pairs if not any(_is_near(pair, item) for item in clusters)]
     if 3 * len(others) > len(pairs):
         pairs = others
-    limit = _compute_outlier_limit(pairs)
+    limit, rise_limit = _compute_outlier_limits(pairs)
     outliers = [pair for pair in pairs if pair.candidate - pair.served < limit]
     repeated_count = sum(bool(_find_constant(constants, pair, limit)) for pair in outliers)
-    share = _WIDE_TOLERANCE_SHARE if 2 * repeated_count > len(outliers) else _TOLERANCE_SHARE
+    rise_count = sum(pair.candidate - pair.served > rise_limit for pair in pairs)
+    if len(outliers) <= 2 * rise_count and rise_limit < -2 * limit:  # Noise, and no regression.
+        limit = -math.inf
+    is_widened = bool(clusters) or 2 * repeated_count > len(outliers)
+    share = _WIDE_TOLERANCE_SHARE if is_widened else _TOLERANCE_SHARE
     return [pair for pair in pairs if not _find_constant(constants, pair, limit, share)] or pairs
 
 
-def _compute_outlier_limit(pairs: Sequence[LossPair]) -> float:
-    """Return the change below which a gain is far from that of most reports."""
+def _compute_change_ratio(pair: LossPair) -> float:
+    return (pair.candidate - pair.served) / (abs(pair.served) + abs(pair.candidate) or 1.0)
+
+
+def _compute_outlier_limits(pairs: Sequence[LossPair]) -> tuple[float, float]:
+    """Return the changes beyond which a report is far from most others."""
     changes = [pair.candidate - pair.served for pair in pairs]
     median = compute_quantile(changes, 0.5)
-    distance = compute_quantile([abs(change - median) for change in changes], 0.5)
-    return min(0.0, median - _OUTLIER_RATIO * distance)
+    margin = _OUTLIER_RATIO * compute_quantile([abs(change - median) for change in changes], 0.5)
+    return min(0.0, median - margin), median + margin
 
 
 def _find_constant(
