@@ -1,0 +1,1 @@
+# A window of transfers on full links
