@@ -136,3 +136,18 @@ async def test_lookup_is_hedged_late_while_its_peer_answers_others(
         clock.now += 0.2
         assert await store.read(other) == _DATA
     assert await read == _DATA
+
+
+async def test_near_holder_is_preferred_again_once_it_answers(start_stores, clock):
+    cluster = await start_stores(6, domains="abcabc")
+    extent = await cluster.append_to_all_holders("node1", "ledger", [_DATA])
+    near, distant = cluster.nodes["node1"].server, cluster.nodes["node2"].server
+    for name in ("node1", "node2"):
+        cluster.pause_node(name)
+    read = asyncio.create_task(cluster["node4"].read(extent))
+    await wait_until_async(lambda: near.waiting_count)
+    clock.now += 1
+    await wait_until_async(lambda: distant.waiting_count)
+    cluster.resume_node("node1")
+    assert await read == _DATA
+    assert cluster["node4"]._reader._list_sources(extent, is_repair=False)[0] == "node1"

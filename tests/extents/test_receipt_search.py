@@ -167,12 +167,29 @@ async def test_first_lookup_reads_many_seals_in_each_round_trip():
     assert (len(history.read_extents), round_trip_count) == (2 * _SEAL_COUNT + 3, 2 * 4 + 2)
 
 
-async def test_concurrent_first_lookups_share_their_reads():
-    history = SealedReceipts([5])
+class ReadAmplificationError(Exception):
+    """Distinguishes the expected failure from a wrong result of a lookup."""
+
+
+_HAS_NO_STORED_FILTERS = pytest.mark.xfail(
+    strict=True,
+    raises=ReadAmplificationError,
+    reason="after a start, each bucket of a seal before format 5 is read once to build its filter",
+)
+
+
+@pytest.mark.timeout(60)
+@pytest.mark.parametrize("format_version", [pytest.param(4, marks=_HAS_NO_STORED_FILTERS), 5])
+async def test_concurrent_first_lookups_share_their_reads(monkeypatch, format_version):
+    monkeypatch.setattr(receipt_layout, "_RECEIPTS_PER_BUCKET_IN_FORMAT_4", 8)  # 60 buckets.
+    history = SealedReceipts([format_version])
     reader, identities = SealReader(history.read_extent), history.sample_absent(64, seed=1)
     rows = await asyncio.gather(*(reader.find_receipt(history.seals, *item) for item in identities))
     assert rows == [None] * len(identities)
-    assert len(history.read_extents) < 6 * len(identities)  # One alone needs up to 51.
+    if (read_count := len(history.read_extents)) >= 6 * len(
+        identities
+    ):  # One alone needs up to 51.
+        raise ReadAmplificationError(f"{len(identities)} lookups needed read_count={read_count}")
 
 
 @pytest.mark.parametrize("part", ["filters", "buckets", "index"])

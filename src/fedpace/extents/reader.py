@@ -289,6 +289,8 @@ class ExtentReader:
                 ):
                     raise
         attempt.source.answer_time = time.monotonic()
+        if attempt.is_lookup:  # After one stall, all lookups would otherwise go to another site.
+            attempt.source.demotion_end_time = 0.0
         if attempt.measures_latency:
             self._latencies.record_duration(name, attempt.source.answer_time - start_time)
         return data
