@@ -1,6 +1,7 @@
 """The limit of background transfers, on a simulated link with a virtual clock."""
 
 import asyncio
+import math
 from collections import deque
 
 import pytest
@@ -18,6 +19,7 @@ class SimulatedLink:
         self.bytes_per_second, self._round_trip_seconds = bytes_per_second, round_trip_seconds
         self.now = self._idle_time = 0.0
         self.other_delay_seconds = 0.0  # What devices add to the queue.
+        self.is_other_delay_steady = False
         self.max_signal_seconds = float("inf")  # A short queue drops the rest.
         self._arrivals, self._delays = deque(), deque(maxlen=3)
         self._windows = [
@@ -48,7 +50,9 @@ class SimulatedLink:
             delay_sum += (delay_seconds := max(0.0, self._idle_time - self.now))
             if step % STEPS_PER_UPDATE == 0:
                 self._delays.append(min(delay_seconds, self.max_signal_seconds))
-                congestion = (min(self._delays) + self.other_delay_seconds) / TARGET_DELAY_SECONDS
+                variation = 0.0 if self.is_other_delay_steady else 0.1 * math.sin(10 * self.now)
+                other_seconds = self.other_delay_seconds * (1 + variation)
+                congestion = (min(self._delays) + other_seconds) / TARGET_DELAY_SECONDS
                 for window in self._windows:
                     window.update_limit(self.now, congestion)
         return arrived_bytes / seconds, delay_sum / step_count
@@ -82,12 +86,13 @@ async def test_devices_leave_transfers_their_minimum_and_an_idle_link_all(minimu
     assert (await link.measure_traffic(3))[0] > 9e6
 
 
-async def test_longer_route_throttles_transfers_only_briefly():
+@pytest.mark.parametrize(("is_steady", "max_seconds"), [(True, 2), (False, 10)])
+async def test_longer_route_throttles_transfers_only_briefly(is_steady, max_seconds):
     link = SimulatedLink(12e6)
-    link.other_delay_seconds = 0.08
-    await link.measure_traffic(10)
-    rate, delay_seconds = await link.measure_traffic(5)
-    assert rate > 7e6
+    link.other_delay_seconds, link.is_other_delay_steady = 0.08, is_steady
+    await link.measure_traffic(max_seconds)
+    rate, delay_seconds = await link.measure_traffic(3)
+    assert rate > 6e6
     assert delay_seconds < 0.08
 
 

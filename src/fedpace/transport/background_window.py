@@ -25,6 +25,8 @@ _MINIMUM_LIMIT_BYTES, _MAX_LIMIT_BYTES = 8 << 10, 32 << 20
 # After this long without a transfer, the limit starts within these bounds.
 _IDLE_SECONDS, _MINIMUM_INITIAL_BYTES, _MAX_INITIAL_BYTES = 2.0, 256 << 10, 1 << 20
 _MAX_CONGESTION = 0.5
+# A long path has more jitter. This share of a piece's time is tolerated, up to the devices' limit.
+_JITTER_SHARE = 0.25
 # The interval is about the time in which the signal follows a change.
 _MINIMUM_DECREASE_SHARE, _MAX_DECREASE_SHARE, _DECREASE_INTERVAL_SECONDS = 0.15, 0.5, 0.14
 # The limit grows by the bytes that arrive. For this long after a congestion it grows by a share of
@@ -35,6 +37,8 @@ _SHORT_QUEUE_CONGESTION, _SLOW_PIECE_SECONDS = 0.1, 0.5
 # Congestion that outlasts this much yielding without a gap is that of a longer route, or of traffic
 # that does not yield. Only what exceeds it counts from then on.
 _REBASE_SECONDS = 5.0
+# So is congestion that varies this little for this long, since a queue varies.
+_STEADY_SPREAD, _STEADY_SECONDS = 0.1, 0.8
 _RATE_SECONDS = 1.0  # The rate is an average over about this long.
 _MAX_PAUSE_SECONDS, _TIMER_MARGIN_SECONDS = 5.0, 0.002
 # A slot expires, so that a paused peer or a slow reader does not block the other transfers.
@@ -64,7 +68,7 @@ class BackgroundWindow:
         self._decrease_time = -math.inf
         self._was_full = False
         self._base_congestion = 0.0
-        self._excess_time = self._least_excess = math.inf  # Of the current congestion.
+        self._excess_samples: list[tuple[float, float]] = []  # Of this congestion, with times.
 
     def was_congested(self) -> bool:
         return self._get_time() < self._congestion_time + _CONGESTION_MEMORY_SECONDS
@@ -131,8 +135,11 @@ class BackgroundWindow:
         self._start_waiters()
 
     def _decrease_limit(self, now: float, congestion: float) -> None:
-        """Remove the share of a piece's time that it waited in the queue."""
-        if now >= self._decrease_time + _DECREASE_INTERVAL_SECONDS:
+        """Remove the share of a piece's time that it waited in the queue.
+
+        Like an increase it needs a piece to arrive, or jitter would hold the limit at its minimum.
+        """
+        if self._completed_bytes and now >= self._decrease_time + _DECREASE_INTERVAL_SECONDS:
             waiting_share = congestion * TARGET_DELAY_SECONDS / max(self._piece_seconds, 1e-3)
             share = min(max(waiting_share, _MINIMUM_DECREASE_SHARE), _MAX_DECREASE_SHARE)
             self.limit_bytes = max(self.limit_bytes * (1 - share), _MINIMUM_LIMIT_BYTES)
@@ -140,21 +147,27 @@ class BackgroundWindow:
 
     def _subtract_base(self, now: float, congestion: float) -> float:
         self._base_congestion = min(self._base_congestion, congestion)
-        excess = congestion - self._base_congestion
-        self._excess_time = min(self._excess_time, now)
-        self._least_excess = min(self._least_excess, excess)
+        excess, samples = congestion - self._base_congestion, self._excess_samples
         if excess <= _MAX_CONGESTION or not self.needs_signal():
-            self._excess_time = self._least_excess = math.inf
-        elif now - self._excess_time > _REBASE_SECONDS:
-            self._base_congestion += self._least_excess
-            self._excess_time = self._least_excess = math.inf
-        return excess
+            samples.clear()
+            return excess
+        samples.append((now, excess))
+        recent = [value for item_time, value in samples if item_time >= now - _STEADY_SECONDS]
+        is_steady = len(recent) < len(samples) and max(recent) - min(recent) < _STEADY_SPREAD
+        if is_steady or now - samples[0][0] > _REBASE_SECONDS:
+            self._base_congestion += min(recent if is_steady else (value for _, value in samples))
+            samples.clear()
+        if is_steady:
+            self.limit_bytes = max(self.limit_bytes, _MINIMUM_INITIAL_BYTES)
+            self._congestion_time = -math.inf
+        return congestion - self._base_congestion
 
     def _must_yield(self, now: float, congestion: float) -> bool:
         if congestion > _SHORT_QUEUE_CONGESTION:
             self._queue_time = now
         is_lossy = self._piece_seconds > _SLOW_PIECE_SECONDS > now - self._queue_time
-        if is_lossy or congestion > _MAX_CONGESTION:
+        tolerated = min(_JITTER_SHARE * self._piece_seconds / TARGET_DELAY_SECONDS, 1.0)
+        if is_lossy or congestion > max(tolerated, _MAX_CONGESTION):
             self._congestion_time = now
             return is_lossy or self._bytes_per_second >= self._get_minimum_rate()
         return False

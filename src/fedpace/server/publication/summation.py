@@ -44,7 +44,7 @@ _SUM = Call[list[SegmentTask], _Reply]("sum", list[SegmentTask], _Reply)
 
 # The publisher fetches a share within the first two bounds and sums it, if that saves the third on
 # the link. With 50,000 values, an update has 0.2 MB and the totals have 3.7 MB.
-_MAX_FETCHED_COUNT, _MAX_FETCHED_BYTES, _MINIMUM_SAVED_BYTES = 8, 2 << 20, 1 << 20
+_MAX_FETCHED_COUNT, _MAX_FETCHED_BYTES, _MINIMUM_SAVED_BYTES = 16, 8 << 20, 1 << 20
 
 
 def _is_smaller_than_totals(tasks: list[SegmentTask], value_count: int) -> bool:
