@@ -19,7 +19,7 @@ class SimulatedLink:
         self.bytes_per_second, self._round_trip_seconds = bytes_per_second, round_trip_seconds
         self.now = self._idle_time = 0.0
         self.other_delay_seconds = 0.0  # What devices add to the queue.
-        self.is_other_delay_steady = False
+        self.other_variation = 0.1  # As a share of that delay.
         self.max_signal_seconds = float("inf")  # A short queue drops the rest.
         self._arrivals, self._delays = deque(), deque(maxlen=3)
         self._windows = [
@@ -50,7 +50,7 @@ class SimulatedLink:
             delay_sum += (delay_seconds := max(0.0, self._idle_time - self.now))
             if step % STEPS_PER_UPDATE == 0:
                 self._delays.append(min(delay_seconds, self.max_signal_seconds))
-                variation = 0.0 if self.is_other_delay_steady else 0.1 * math.sin(10 * self.now)
+                variation = self.other_variation * math.sin(10 * self.now)
                 other_seconds = self.other_delay_seconds * (1 + variation)
                 congestion = (min(self._delays) + other_seconds) / TARGET_DELAY_SECONDS
                 for window in self._windows:
@@ -75,22 +75,30 @@ async def test_transfers_use_the_link_and_keep_its_queue_short(
 @pytest.mark.parametrize("minimum_rate", [0, 4e6])
 async def test_devices_leave_transfers_their_minimum_and_an_idle_link_all(minimum_rate):
     link = SimulatedLink(12e6, minimum_rate=minimum_rate)
-    for _ in range(3):  # The devices' window lets the queue drain now and then.
-        link.other_delay_seconds = 0.04
-        await link.measure_traffic(2)
-        rate, _ = await link.measure_traffic(2.5)
-        link.other_delay_seconds = 0.0
-        await link.measure_traffic(0.2)
+    await link.measure_traffic(3)
+    link.other_delay_seconds = 0.04
+    await link.measure_traffic(2)
+    rate, _ = await link.measure_traffic(2)
     assert 0.8 * minimum_rate + 1e5 < rate < 1.3 * minimum_rate + 3e5
+    link.other_delay_seconds = 0.0
     await link.measure_traffic(3)
     assert (await link.measure_traffic(3))[0] > 9e6
 
 
-@pytest.mark.parametrize(("is_steady", "max_seconds"), [(True, 2), (False, 10)])
-async def test_longer_route_throttles_transfers_only_briefly(is_steady, max_seconds):
+async def test_transfers_compete_with_a_flow_that_never_yields_until_it_has_ended():
+    link = SimulatedLink(6e6)  # One connection's share of 100 Mbit/s.
+    link.other_delay_seconds, link.other_variation = 0.04, 0.3
+    await link.measure_traffic(6)
+    assert (await link.measure_traffic(24))[0] > 3e6
+    link.other_delay_seconds = 0.0
+    await link.measure_traffic(14)
+    assert (await link.measure_traffic(5))[1] < 0.03
+
+
+async def test_longer_route_throttles_transfers_only_briefly():
     link = SimulatedLink(12e6)
-    link.other_delay_seconds, link.is_other_delay_steady = 0.08, is_steady
-    await link.measure_traffic(max_seconds)
+    link.other_delay_seconds, link.other_variation = 0.08, 0.0
+    await link.measure_traffic(2)
     rate, delay_seconds = await link.measure_traffic(3)
     assert rate > 6e6
     assert delay_seconds < 0.08

@@ -1,7 +1,8 @@
 """Limits the bytes that background transfers have in flight on one path, by its congestion.
 
 They yield at half the congestion at which devices do, so they take what devices leave, but at least
-a minimum rate. Nothing is refused. See journal/background-transfers.md.
+a minimum rate, and one connection's share against traffic that never yields. Nothing is refused.
+See journal/background-transfers.md.
 """
 
 import asyncio
@@ -34,11 +35,12 @@ _MINIMUM_DECREASE_SHARE, _MAX_DECREASE_SHARE, _DECREASE_INTERVAL_SECONDS = 0.15,
 _RECOVERY_SECONDS, _INCREASE_SHARE, _FAST_INCREASE_SHARE = 2.0, 0.15, 0.3
 # A short queue drops packets instead of delaying them. It shows as a slow piece beside this much.
 _SHORT_QUEUE_CONGESTION, _SLOW_PIECE_SECONDS = 0.1, 0.5
-# Congestion that outlasts this much yielding without a gap is that of a longer route, or of traffic
-# that does not yield. Only what exceeds it counts from then on.
-_REBASE_SECONDS = 5.0
-# So is congestion that varies this little for this long, since a queue varies.
+# A delay that varies this little for this long is that of a longer route, since a queue varies.
 _STEADY_SPREAD, _STEADY_SECONDS = 0.1, 0.8
+# Other traffic that keeps the link congested for this share of the time does not yield, which shows
+# after about 5 s. The window then competes as one TCP connection, and yields again for about 2 s.
+_COMPETITION_SHARE, _RETEST_SHARE, _COMPETITION_SECONDS = 0.8, 0.6, 10.0
+_CONGESTED_SHARE_SECONDS, _MAX_SAMPLE_SECONDS = 3.0, 0.2
 _RATE_SECONDS = 1.0  # The rate is an average over about this long.
 _MAX_PAUSE_SECONDS, _TIMER_MARGIN_SECONDS = 5.0, 0.002
 # A slot expires, so that a paused peer or a slow reader does not block the other transfers.
@@ -68,7 +70,8 @@ class BackgroundWindow:
         self._decrease_time = -math.inf
         self._was_full = False
         self._base_congestion = 0.0
-        self._excess_samples: list[tuple[float, float]] = []  # Of this congestion, with times.
+        self._excess_samples: deque[tuple[float, float]] = deque()  # With their times.
+        self._congested_share, self._competition_end_time = 0.0, -math.inf
 
     def was_congested(self) -> bool:
         return self._get_time() < self._congestion_time + _CONGESTION_MEMORY_SECONDS
@@ -76,7 +79,7 @@ class BackgroundWindow:
     def compute_piece_bytes(self) -> int:
         """Return the size into which a caller should divide a transfer, in whole blocks."""
         byte_count = int(min(self.limit_bytes, _MAX_LIMIT_BYTES))
-        if self.was_congested():
+        if self.was_congested() and self._get_time() >= self._competition_end_time:
             byte_count //= _PIECE_COUNT
         byte_count -= byte_count % BLOCK_BYTES
         return min(max(byte_count, MINIMUM_PIECE_BYTES), _MAX_PIECE_BYTES)
@@ -117,7 +120,7 @@ class BackgroundWindow:
             self.limit_bytes = min(
                 max(self.limit_bytes, _MINIMUM_INITIAL_BYTES), _MAX_INITIAL_BYTES
             )
-            self._piece_seconds = 0.0
+            self._piece_seconds = self._congested_share = 0.0
         elif self._must_yield(now, congestion):
             self._decrease_limit(now, congestion)
         elif self._was_full:
@@ -152,25 +155,37 @@ class BackgroundWindow:
             samples.clear()
             return excess
         samples.append((now, excess))
-        recent = [value for item_time, value in samples if item_time >= now - _STEADY_SECONDS]
-        is_steady = len(recent) < len(samples) and max(recent) - min(recent) < _STEADY_SPREAD
-        if is_steady or now - samples[0][0] > _REBASE_SECONDS:
-            self._base_congestion += min(recent if is_steady else (value for _, value in samples))
-            samples.clear()
-        if is_steady:
-            self.limit_bytes = max(self.limit_bytes, _MINIMUM_INITIAL_BYTES)
-            self._congestion_time = -math.inf
+        if samples[0][0] < now - _STEADY_SECONDS:
+            values = [value for _, value in samples]
+            samples.popleft()
+            if max(values) - min(values) < _STEADY_SPREAD:
+                self._base_congestion += min(values)
+                self.limit_bytes = max(self.limit_bytes, _MINIMUM_INITIAL_BYTES)
+                self._congestion_time = -math.inf
         return congestion - self._base_congestion
+
+    def _update_competition(self, now: float, is_congested: bool) -> None:
+        if now < self._competition_end_time:
+            return
+        weight = min(now - self._update_time, _MAX_SAMPLE_SECONDS) / _CONGESTED_SHARE_SECONDS
+        self._congested_share += weight * (is_congested - self._congested_share)
+        if self._congested_share > _COMPETITION_SHARE:
+            self._competition_end_time = now + _COMPETITION_SECONDS
+            self._congested_share = _RETEST_SHARE
+            self.limit_bytes = max(self.limit_bytes, _MINIMUM_INITIAL_BYTES)
 
     def _must_yield(self, now: float, congestion: float) -> bool:
         if congestion > _SHORT_QUEUE_CONGESTION:
             self._queue_time = now
         is_lossy = self._piece_seconds > _SLOW_PIECE_SECONDS > now - self._queue_time
         tolerated = min(_JITTER_SHARE * self._piece_seconds / TARGET_DELAY_SECONDS, 1.0)
-        if is_lossy or congestion > max(tolerated, _MAX_CONGESTION):
-            self._congestion_time = now
-            return is_lossy or self._bytes_per_second >= self._get_minimum_rate()
-        return False
+        is_congested = congestion > max(tolerated, _MAX_CONGESTION)
+        self._update_competition(now, is_congested)
+        if not (is_lossy or is_congested):
+            return False
+        self._congestion_time = now
+        is_competing = now < self._competition_end_time and self.limit_bytes <= _MAX_PIECE_BYTES
+        return is_lossy or not (is_competing or self._bytes_per_second < self._get_minimum_rate())
 
     def _release_slot(self, future: asyncio.Future[None], lease: _Lease, has_arrived: bool) -> None:
         self._leases.pop(future, None)
