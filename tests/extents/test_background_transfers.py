@@ -1,6 +1,7 @@
 """Background transfers travel in pieces, and a transfer that is moving outlasts its timeout."""
 
 import asyncio
+import contextlib
 import math
 import os
 from collections import Counter
@@ -10,6 +11,7 @@ import pytest
 
 from fedpace.errors import UnavailableError
 from fedpace.extents import bandwidth, remote
+from fedpace.extents.write_queue import WriteQueue
 from fedpace.transport import peer_connection, peers, progress
 from fedpace.transport.background_transfers import run_in_background
 from fedpace.transport.background_window import MINIMUM_PIECE_BYTES, BackgroundWindow
@@ -135,3 +137,29 @@ async def test_paths_keep_half_the_rate_of_new_payloads(start_stores: StartStore
     with background.require_rate(1000):
         assert get_minimum_rate() == (1 << 18) + 1000
     assert get_minimum_rate() == 1 << 18
+
+
+async def test_background_write_does_not_hold_a_failed_holders_only_slot():
+    queue = WriteQueue()
+    queue.has_failed = True
+    async with contextlib.AsyncExitStack() as stack, asyncio.timeout(20):
+        with run_in_background():
+            await stack.enter_async_context(queue.admit_write(48 << 20))
+        async with queue.admit_write(1):
+            pass
+        assert not queue.is_failing()
+
+
+async def test_repair_that_a_trim_waits_for_has_a_minimum_rate(start_stores, monkeypatch):
+    cluster = await start_stores(4)
+    extent = await cluster.append_to_all_holders("node1", "snapshot", [DATA])
+    peers_of_node, rates = cluster["node4"].locations.peers, []
+    read_range = peers_of_node.read_range
+
+    async def record_rate(member, *arguments):
+        rates.append(peers_of_node.background.get_window(member)._get_minimum_rate())
+        return await read_range(member, *arguments)
+
+    monkeypatch.setattr(peers_of_node, "read_range", record_rate)
+    await cluster["node4"].repairer.verify_copy(extent)
+    assert min(rates) * remote.compute_timeout_seconds(len(DATA)) > len(DATA)

@@ -13,6 +13,7 @@ from fedpace.extents.bandwidth import BandwidthLimiter
 from fedpace.extents.copy_locations import CopyLocations
 from fedpace.extents.local import describe_extent
 from fedpace.extents.reader import ExtentReader
+from fedpace.extents.remote import compute_timeout_seconds
 from fedpace.extents.runs import split_into_reads
 from fedpace.ledger.records import Extent
 from fedpace.protocol.storage_status import StorageStatus
@@ -106,10 +107,16 @@ class Repairer:
         self._fetches: dict[tuple[Extent, ...], asyncio.Future[dict[Extent, FedpaceError]]] = {}
 
     async def verify_copy(self, extent: Extent) -> None:
-        """Read the copy back, repairing it first if necessary. It has no fixed rate."""
+        """Read the copy back, repairing it first if necessary.
+
+        That yields to other traffic only down to twice the rate that the caller's timeout needs.
+        """
         self._hold_file(extent.file_name)
         if await self.find_damaged([extent]):
-            if failures := await self._fetch_copies([extent]):
+            rate = 2 * extent.length / compute_timeout_seconds(extent.length)
+            with self._locations.peers.background.require_rate(rate):
+                failures = await self._fetch_copies([extent])
+            if failures:
                 raise failures[extent]
         else:
             await self.sync_copies([extent])

@@ -1,0 +1,11 @@
+# One TCP connection of another program almost stops a rebuild
+
+**Found by** an independent tester (a model), links, in the first version of the [background window](../background-transfers.md). An empty node shared 100 Mbit/s with one bulk download, and rebuilt at 0.08 MB/s. Release 0.4.0 had 8 MB/s.
+
+**Cause.** The window yielded to any queue, and its floor follows new payloads, of which there were none. It took a lasting delay for a longer route, but CUBIC's sawtooth stayed above that new base.
+
+**Fix.** After about 5 s of congestion, the window runs as one TCP connection for 10 s, and then tests again. The rebuild gets 2.7 MB/s.
+
+**Cost.** That is a third of 0.4.0's rate, which took it with twelve connections. Several competing windows can keep each other competing after the other program has ended. Each then still uses one connection.
+
+**Test.** `test_transfers_compete_with_a_flow_that_never_yields_until_it_has_ended`.
