@@ -5,7 +5,8 @@ import math
 from dataclasses import dataclass
 
 from fedpace.protocol.reasons import RefusedError
-from fedpace.transport.link_signal import POLL_SECONDS, ForeignCongestion
+from fedpace.transport.foreign_congestion import ForeignCongestion
+from fedpace.transport.link_signal import POLL_SECONDS
 from fedpace.transport.plateau import PlateauDetector
 from fedpace.transport.transfer_window import TransferKind, TransferWindow
 

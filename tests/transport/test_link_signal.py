@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import itertools
 import socket
 import sys
 import time
@@ -9,8 +10,10 @@ import time
 import pytest
 
 from fedpace.ledger.records import Member
+from fedpace.transport.byte_counters import InterfaceCounter
 from fedpace.transport.link_probe import LinkProbe, LinkState, PathDelay
 from fedpace.transport.link_signal import LinkSignal
+from fedpace.transport.plateau import PlateauDetector, Traffic
 from fedpace.transport.send_monitor import SendMonitor
 from fedpace.transport.tcp_info import TcpInfo, read_tcp_info
 from tests.support.waiting import wait_until_async
@@ -70,6 +73,51 @@ def test_congestion_needs_a_queue_or_late_copies(delay_seconds, copies, is_conge
     signal = LinkSignal(LinkState(delay_seconds, update_time=100.0), monitor)
     assert (signal.read_congestion(100.0) > 1) == is_congested
     assert signal.read_congestion(102.0) == 0  # No peer has answered a probe.
+
+
+@pytest.mark.parametrize(
+    ("own_bytes", "late_seconds", "is_congested"),
+    [
+        pytest.param([80_000] * 100, 0.5, False, id="other_program"),
+        pytest.param([80_000] * 50 + [600_000] * 50, 0.5, False, id="devices_beside_it"),
+        pytest.param([80_000] * 100, 2.0, True, id="starved_copies"),
+        pytest.param([900_000] * 100, 0.0, True, id="own_traffic"),
+        pytest.param([10**6] * 20 + [10**8] + [0] * 79, 0.0, True, id="own_backlog"),
+    ],
+)
+def test_queue_of_another_program_is_no_congestion(own_bytes, late_seconds, is_congested):
+    """In each interval the link carries 1 MB, behind a queue of 50 ms."""
+    monitor = SendMonitor(lambda: 10.0)
+    record_copy(monitor, "node2", late_seconds, 0)
+    signal = LinkSignal(LinkState(0.05, update_time=10.0), monitor)
+    for index, total in enumerate(itertools.accumulate(own_bytes)):
+        signal.foreign_traffic.add_sample(index / 10, 2.5, total, index * 10**6)
+    assert (signal.read_congestion(10.0) > 1) == is_congested
+
+
+@pytest.mark.parametrize(("own_bytes", "is_congested"), [(100_000, False), (900_000, True)])
+def test_burst_beside_steady_traffic_is_a_plateau_only_of_own_bytes(own_bytes, is_congested):
+    state, traffic = LinkState(), Traffic()
+    signal, detector = LinkSignal(state, None), PlateauDetector(traffic, 1)
+    for index in range(50):
+        if index == 40:
+            traffic.active_count, traffic.started_bytes = 120, 120 * 200_000
+        state.own_bytes += own_bytes
+        ratio = signal.measure_plateau(index / 10, [detector], [index * 10**6])
+    assert (ratio > 1) == is_congested
+
+
+def test_interface_counter_leaves_out_loopback_and_repeated_bytes(tmp_path):
+    counter = InterfaceCounter(path := tmp_path / "dev")
+    assert counter.read_totals() == (0, 0)
+    for factor in (1, 2):
+        rows = [
+            f"{name}:{factor * count} 1 0 0 0 0 0 0 {2 * factor * count} 1 0 0 0 0 0 0"
+            for name, count in [("    lo", 100), (" bond0", 11), ("enp0s31f6", 10)]
+        ]
+        path.write_text("\n".join(["Inter-|", " face |", *rows]))
+        totals = counter.read_totals()
+    assert totals == (11, 22)
 
 
 @needs_linux

@@ -2,9 +2,13 @@
 
 import asyncio
 import socket
+from contextlib import closing
+from unittest.mock import Mock
 
+import pytest
 import uvloop
 
+from fedpace.transport.socket_stream import SocketStream
 from fedpace.transport.stream_server import create_listener
 
 
@@ -30,3 +34,23 @@ def test_accepted_connection_probes_a_silent_peer_within_minutes():
         listener.accept()[0] as connection,
     ):
         assert connection.getsockopt(socket.IPPROTO_TCP, socket.TCP_KEEPIDLE) <= 300
+
+
+@pytest.mark.skipif(not hasattr(socket, "TCP_CORK"), reason="TCP_CORK is Linux's")
+@pytest.mark.parametrize("is_limited", [False, True])
+async def test_send_with_limited_unsent_bytes_is_not_corked(is_limited):
+    """With a large MSS, the corked segment would keep the socket from becoming writable."""
+    cork_values = []
+
+    def write_record(part):
+        cork_values.append(sender.getsockopt(socket.IPPROTO_TCP, socket.TCP_CORK))
+        return len(part)
+
+    with create_listener("127.0.0.1", 0) as listener:
+        sender = socket.create_connection(listener.getsockname())
+        with closing(SocketStream(sender)) as stream:
+            stream._tls = Mock(write=write_record)
+            if is_limited:
+                stream.limit_unsent_bytes()
+            await stream.send_parts([bytes(200_000)], float("inf"))
+    assert cork_values == [not is_limited]

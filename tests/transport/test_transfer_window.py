@@ -7,7 +7,7 @@ from collections import Counter
 import pytest
 
 from fedpace.protocol.reasons import Reason, RefusedError
-from fedpace.transport.plateau import PlateauDetector, Traffic, read_interface_bytes
+from fedpace.transport.plateau import PlateauDetector, Traffic
 from fedpace.transport.transfer_window import TransferKind, TransferWindow
 from tests.support.shared_link import BODY_BYTES, SharedLink
 
@@ -117,16 +117,6 @@ def test_other_programs_traffic_is_no_plateau():
         traffic.active_count += 10
         traffic.started_bytes += 10 * BODY_BYTES
         assert detector.compute_congestion(index / 10, index * 10**7) == 0
-
-
-def test_interface_bytes_leave_out_loopback(tmp_path):
-    rows = [
-        f"{name}:{count} 1 0 0 0 0 0 0 {2 * count} 1 0 0 0 0 0 0"
-        for name, count in [("    lo", 100), ("  eth0", 10), ("enp0s31f6", 1)]
-    ]
-    (path := tmp_path / "dev").write_text("\n".join(["Inter-|", " face |", *rows]))
-    assert read_interface_bytes(path) == (11, 22)
-    assert read_interface_bytes(tmp_path / "missing") == (0, 0)
 
 
 async def test_limit_ends_after_the_congestion():

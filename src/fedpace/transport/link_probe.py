@@ -39,6 +39,7 @@ class LinkState(ctypes.Structure):
     _fields_ = (
         ("delay_seconds", ctypes.c_double),
         ("round_trip_seconds", ctypes.c_double),  # Without a queue, to the nearest probed peer.
+        ("own_bytes", ctypes.c_int64),  # Of all processes. A rare lost addition does no harm.
         ("update_time", ctypes.c_double),
         ("demand_time", ctypes.c_double),  # When a window of any process last needed the delay.
         ("overload_time", ctypes.c_double),  # When uploads last had a long wait in any process.

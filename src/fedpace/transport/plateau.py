@@ -6,9 +6,7 @@ neither they, nor random loss, nor distance cause a plateau. See journal/transfe
 
 import math
 from collections import deque
-from contextlib import suppress
 from dataclasses import dataclass
-from pathlib import Path
 
 QUICK_SECONDS = 0.5  # A body that takes less has not waited for the link.
 _INTERVAL_SECONDS = 0.5  # Rates are averages over this time.
@@ -26,19 +24,6 @@ class Traffic:
     active_count: int = 0
     started_bytes: int = 0
     quick_bytes: int = 0
-
-
-def read_interface_bytes(path: Path = Path("/proc/net/dev")) -> tuple[int, int]:
-    """Return the bytes that all interfaces but loopback have received and sent, or zeros."""
-    received_bytes = sent_bytes = 0
-    with suppress(OSError, ValueError, IndexError):
-        for line in path.read_text().splitlines()[2:]:
-            name, _, counters = line.rpartition(":")
-            if name.strip() != "lo":
-                fields = counters.split()
-                received_bytes += int(fields[0])
-                sent_bytes += int(fields[8])
-    return received_bytes, sent_bytes
 
 
 class PlateauDetector:

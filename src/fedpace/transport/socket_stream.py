@@ -18,6 +18,7 @@ from contextlib import suppress
 from typing import Any, TypeVar, cast
 
 from fedpace.model.encoding import ByteBuffer
+from fedpace.transport.byte_counters import stream_counter
 from fedpace.transport.receive_buffers import has_restricted_buffer, restore_receive_buffer
 from fedpace.transport.tcp_info import TcpInfo, read_tcp_info
 
@@ -53,6 +54,7 @@ class SocketStream:
         # worker's time; see journal/worker-cpu.md.
         self._tls: Any = None
         self.is_sending = self._is_watching_reads = self._is_closed = False
+        self._limits_unsent_bytes = False
         self._waiter: asyncio.Future[None] | None = None
         self._is_waiting_to_read = self._needs_handshake_input = False
         self._deadline = self._timer_deadline = math.inf
@@ -126,6 +128,7 @@ class SocketStream:
 
     def limit_unsent_bytes(self) -> None:
         """Make a send last about as long as its transfer, and not only until it is buffered."""
+        self._limits_unsent_bytes = True
         if (option := getattr(socket, "TCP_NOTSENT_LOWAT", None)) is not None:
             with suppress(OSError):
                 self._socket.setsockopt(socket.IPPROTO_TCP, option, _MAX_UNSENT_BYTES)
@@ -148,6 +151,7 @@ class SocketStream:
         receive = self._socket.recv if self._tls is None else self._tls.read
         if not (data := await self._call_socket(deadline, receive, max_bytes)):
             raise ConnectionResetError("the connection was closed")
+        stream_counter.byte_count += len(data)
         return data
 
     async def receive_into(self, buffer: memoryview, deadline: float) -> int:
@@ -155,6 +159,7 @@ class SocketStream:
         receive = self._socket.recv_into if self._tls is None else self._receive_records
         if not (count := await self._call_socket(deadline, receive, buffer)):
             raise ConnectionResetError("the connection was closed")
+        stream_counter.byte_count += count
         return count
 
     async def fill_buffer(self, buffer: memoryview) -> None:
@@ -177,11 +182,13 @@ class SocketStream:
     async def send_parts(self, parts: Sequence[ByteBuffer], deadline: float) -> None:
         """Return when the kernel has every byte. No part may change until `close` or then."""
         self.is_sending = True
-        if sum(map(len, parts)) <= _SMALL_MESSAGE_BYTES:
+        stream_counter.byte_count += (byte_count := sum(map(len, parts)))
+        if byte_count <= _SMALL_MESSAGE_BYTES:
             await self._send_part(memoryview(b"".join(parts)), deadline)
         elif self._tls is not None:
             # Otherwise each 16 KB TLS record would be a packet, and a wake-up of the receiver.
-            self._set_cork(True)
+            # A corked partial segment can exceed the limit of unsent bytes, and stall for 200 ms.
+            self._set_cork(not self._limits_unsent_bytes)
             for part in parts:
                 await self._send_part(memoryview(part), deadline)
             self._set_cork(False)

@@ -29,6 +29,8 @@ _EXHAUSTED_LEASE_RATIO = 10.0
 _MAX_EXPECTED_WAIT_SECONDS, _MAX_WAIT_SECONDS = 6.0, 12.0
 _JOB_WAIT_SECONDS = 0.3  # No job starts while the expected wait exceeds this.
 _MINIMUM_JOB_RETRY_SECONDS, _MAX_RETRY_SECONDS = 1.0, 120.0
+# A check-in costs the link little, and may reach a node with a free one. So it returns sooner.
+_JOB_RETRY_SHARE = 0.25
 _SIGNAL_COUNT = 4  # Fewer transfers at once starve nothing.
 
 
@@ -151,7 +153,7 @@ class TransferWindow:
         if self.compute_wait_seconds() <= _JOB_WAIT_SECONDS:
             return 0.0
         seconds = self._job_retries.schedule_retry(self._get_time(), self.limit.peak_rate)
-        return _MINIMUM_JOB_RETRY_SECONDS + seconds
+        return _MINIMUM_JOB_RETRY_SECONDS + _JOB_RETRY_SHARE * seconds
 
     def update_limit(self, now: float, congestion: float) -> None:
         elapsed_seconds, self._update_time = now - self._update_time, now
