@@ -90,6 +90,10 @@ async def test_learner_is_promoted_only_with_intact_data(
     path, _, record = await store_records(cluster, name)
     supervisor = psutil.Process(cluster.processes[name].pid)
     supervisor.suspend()  # Its etcd keeps running, without the periodic check.
+    # etcd exits if a check that was already sent reads the dropped revision.
+    await wait_until_async(lambda: supervisor.status() == psutil.STATUS_STOPPED)
+    for _ in range(3):
+        await commit_barrier(cluster, name)
     (drop_last_revision if damaged_role == "leader_without_last" else damage_key)(path, record)
     joining.resume()
     await cluster.wait_for_status("node3", lambda status: status.is_running)
