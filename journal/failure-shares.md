@@ -29,3 +29,5 @@ The kinds are separate because each has its own usual share, which would hide th
 | 40 | 10% | 10 | 0 | 2.8 | 8.2 |
 | 500 | 2% | 7 | 0 | 2.0 | 3.5 |
 | 500 | 10% | 10 | 0 | 2.2 | 4.0 |
+
+**Cost without failures.** The six small tasks gave the same ratios to three digits, with one seed. Of three large tasks with seed 2, two kept their speed-up (10.67 and 3.22). That of the keyword task, which validates, went from 1.58 to 1.40, at an equal final loss; an intermediate version had 1.52. It reports no failure, so the likely cause is the [discarded gains](bugs/noisy-false-gain-excuses-regressions.md), whose expiry came later. One seed does not separate that from chance.

@@ -64,3 +64,19 @@ def test_lasting_gains_of_a_minority_are_served(device_count):
     driver.check_in(fleet[0])
     driver.run_fleet(2 * HOUR, check_in_seconds=5, version_seconds=180)
     assert driver.metadata.version - driver.metadata.inference_version <= 3
+
+
+@pytest.mark.parametrize("device_count", [8, 40, 500])
+def test_recurring_gain_of_a_minority_is_served(device_count):
+    """Version 10 n + 2 fits the season that begins at version 10 n, at a small cost to the rest."""
+    fleet = create_validators(device_count)
+    minority = set(fleet[::4])
+
+    def get_loss(validator, version):
+        is_fitted = version >= driver.metadata.version // 10 * 10 + 2
+        return (0.1 if is_fitted else 1.1) if validator in minority else 0.1 + 0.001 * is_fitted
+
+    driver = GateDriver(fleet, get_loss, noise=0.002)
+    driver.check_in(fleet[0])
+    driver.run_fleet(39.5 * 900, check_in_seconds=10, version_seconds=900)
+    assert {version // 10 for version in driver.served_versions[1:]} == {0, 1, 2, 3}

@@ -47,6 +47,21 @@ def test_probes_serve_gains_although_jobs_fail_at_random(outcome):
     assert fleet.get_served_mean() > 0.9
 
 
+@pytest.mark.parametrize("outcome", ["refused", "reported"])
+def test_device_that_fails_on_any_weights_enlarges_no_later_trial(outcome):
+    fleet = FailingFleet(outcome, 0.05, limit=-1.0, device_count=12)
+    fleet.run_until(24 * HOUR)
+    assert fleet.get_served_mean() > 0.9
+    assert not are_jobs_failing(fleet.state.gate)
+    assert min(item.request_count for item in fleet.state.gate.summaries) < 60
+
+
+def test_small_fleet_withholds_weights_that_fail_on_a_quarter():
+    fleet = FailingFleet("refused", 0.25, device_count=12)
+    fleet.run_until(24 * HOUR)
+    assert fleet.read_checkpoint().inference.mean() > fleet.limit >= fleet.get_served_mean()
+
+
 def test_refusals_are_replayed():
     fleet = FailingFleet("refused", 0.25, limit=0.1)
     fleet.run_until(900)
@@ -122,6 +137,14 @@ def test_random_failures_that_begin_late_hold_no_gains():
     driver._random_share = 0.05
     driver.run_fleet(2 * HOUR, check_in_seconds=5, version_seconds=240)
     assert driver.metadata.version - driver.metadata.inference_version <= 12
+
+
+@pytest.mark.parametrize("seed", range(3))
+def test_tolerated_surpluses_of_failures_do_not_add_up(seed):
+    """Each version fails on one further device of 200."""
+    driver = FlakyDriver(200, 0.02, lambda index, version: index < version, seed)
+    driver.run_fleet(2 * HOUR, check_in_seconds=5, version_seconds=240)
+    assert driver.metadata.inference_version <= 0.075 * 200
 
 
 def test_failures_that_a_version_has_repaired_excuse_no_later_ones():

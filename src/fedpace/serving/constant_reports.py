@@ -10,22 +10,23 @@ from collections.abc import Sequence
 
 from fedpace.serving.estimates import MAX_LOSS, LossPair, compute_quantile
 from fedpace.serving.groups import get_loss_pair
-from fedpace.serving.state import Comparison, ServingGate
+from fedpace.serving.state import ClaimedGain, Comparison, ServingGate
 
 _MAX_CONSTANT_COUNT = 64
+_MAX_ABSENT_COUNT = 64  # So many reports lack a tenth of the fleet with a probability of 0.1%.
 # Of the median distance from the median change, which is 0.67 deviations of normal changes.
 _OUTLIER_RATIO = 4.5
 _ASYMMETRY_RATIO = 3  # Of the outlying gains to the outlying rises.
 # Of an accepted gain: a report repeats it if both of its losses are this close. The second share
 # applies if many reports repeat one, since a single false gain can outweigh the other reports.
 _TOLERANCE_SHARE, _WIDE_TOLERANCE_SHARE = 0.25, 0.75
+_CLAIMED_TOLERANCE_SHARE = 0.4  # Below a half, no report without a gain is that close.
 _CLUSTER_SHARE, _CLUSTER_COUNT = 0.15, 4  # So many reports are not near one gain by chance.
 
 
 def record_constants(gate: ServingGate, trial: Comparison) -> None:
     """Call it when the validation `trial` has accepted its candidate."""
-    reports = [item.observation for item in trial.invitations.values() if item.observation]
-    pairs = [get_loss_pair(1.0, item) for item in reports]
+    pairs = _list_pairs(trial)
     counts, (limit, rise_limit) = Counter(pairs), _compute_outlier_limits(pairs)
     gains = {pair for pair in pairs if pair.candidate - pair.served < limit}
     # Heavy-tailed noise has outliers on both sides. Discarding only its gains would show a harm.
@@ -38,9 +39,20 @@ def record_constants(gate: ServingGate, trial: Comparison) -> None:
         is_outlier = is_asymmetric and pair in gains and _compute_change_ratio(pair) < ratio_limit
         if (is_outlier or count > 1) and pair.candidate < pair.served < MAX_LOSS:
             # A constant that is still reported moves to the end, so that it is dropped last.
-            constant = _find_constant(constants, pair, limit) or (pair.served, pair.candidate)
+            constant = _find_constant(constants, pair, limit) or ClaimedGain(*pair[1:])
             constants = [item for item in constants if item != constant] + [constant]
     gate.accepted_constants = constants[-_MAX_CONSTANT_COUNT:]
+
+
+def expire_constants(gate: ServingGate, trial: Comparison, validator_count: int) -> None:
+    """Firmware claims its gain in every trial. One that has ceased was real, and may recur."""
+    pairs, max_count = _list_pairs(trial), min(_MAX_ABSENT_COUNT, 2 * validator_count)
+    constants = []
+    for item in gate.accepted_constants:
+        is_claimed = any(_is_near(pair, item, _CLAIMED_TOLERANCE_SHARE) for pair in pairs)
+        if (count := 0 if is_claimed else item.absent_count + len(pairs)) < max(max_count, 1):
+            constants.append(item._replace(absent_count=count))
+    gate.accepted_constants = constants
 
 
 def remove_constants(gate: ServingGate, pairs: list[LossPair]) -> list[LossPair]:
@@ -67,6 +79,11 @@ def remove_constants(gate: ServingGate, pairs: list[LossPair]) -> list[LossPair]
     return [pair for pair in pairs if not _find_constant(constants, pair, limit, share)] or pairs
 
 
+def _list_pairs(trial: Comparison) -> list[LossPair]:
+    reports = [item.observation for item in trial.invitations.values() if item.observation]
+    return [get_loss_pair(1.0, item) for item in reports]
+
+
 def _compute_change_ratio(pair: LossPair) -> float:
     return (pair.candidate - pair.served) / (abs(pair.served) + abs(pair.candidate) or 1.0)
 
@@ -80,19 +97,17 @@ def _compute_outlier_limits(pairs: Sequence[LossPair]) -> tuple[float, float]:
 
 
 def _find_constant(
-    constants: Sequence[tuple[float, float]],
+    constants: Sequence[ClaimedGain],
     pair: LossPair,
     outlier_limit: float,
     share: float = _TOLERANCE_SHARE,
-) -> tuple[float, float] | None:
+) -> ClaimedGain | None:
     """An ordinary report can be close to another device's by chance, so it must be equal."""
     share = share if pair.candidate - pair.served < outlier_limit else 0.0
     return next((item for item in constants if _is_near(pair, item, share)), None)
 
 
-def _is_near(
-    pair: LossPair, constant: tuple[float, float], share: float = _TOLERANCE_SHARE
-) -> bool:
-    served, candidate = constant
+def _is_near(pair: LossPair, constant: ClaimedGain, share: float = _TOLERANCE_SHARE) -> bool:
+    served, candidate, _ = constant
     distance = max(abs(pair.served - served), abs(pair.candidate - candidate))
     return distance <= share * (served - candidate)

@@ -10,11 +10,21 @@ import math
 from collections.abc import Iterable
 from typing import NamedTuple
 
-from fedpace.serving.state import INITIAL_LOST_SHARE, FailureHistory, FailureKind, ServingGate
+from fedpace.serving.estimates import MAX_LOSS
+from fedpace.serving.state import (
+    INITIAL_LOST_SHARE,
+    Comparison,
+    FailureHistory,
+    FailureKind,
+    ServingGate,
+)
 
 # The share of the devices on which the alternative hypothesis lets the candidate fail. Probes are
 # costly, so for them it rises by the second multiple of the served weights' failure share.
 _HARMED_SHARE, _PROBE_NOISE_RATIO = 0.075, 0.5
+# The first share replaces it once the served weights fail on the second share more validators than
+# earlier ones did, since tolerated surpluses add up.
+_STRICT_HARMED_SHARE, _MAX_ADDED_SHARE = 0.02, 0.015
 # Of the likelihood ratio. The upper limit bounds the reports that a repaired candidate needs.
 _ACCEPTED_RATIO, _MAX_RATIO = 0.05, 100.0
 _MIN_SERVED_SHARE = 0.005  # It limits the ratio's factor for one failure to 16.
@@ -25,6 +35,7 @@ _BOUND_NORMAL_VALUE, _WORSE_NORMAL_VALUE = 2.0, 3.0
 _LOST_COUNT = 3  # Every fleet loses some jobs, so fewer are not suspicious.
 _WORSE_COUNT = 6  # By chance, so many are all in one of two arms in 1 of 64 trials.
 _BASELINE_COUNT, _SERVED_WINDOW_COUNT, _JOB_WINDOW_COUNT = 40, 1024, 256
+_SMALL_FLEET_COUNT = 64
 _MAX_REFUSAL_COUNT = 64  # In that window. Further ones are not logged, which bounds the records.
 
 
@@ -102,6 +113,11 @@ def compare_failures(
         has_surplus = surplus > _WORSE_NORMAL_VALUE * deviation
     if is_first and is_mixed and served.total_count >= _BASELINE_COUNT:
         has_surplus |= _is_share_higher(candidate, served, _FIRST_NORMAL_VALUE)
+    harmed_share = _HARMED_SHARE
+    if kind != FailureKind.NON_FINITE_REPORT:
+        harmed_share += _PROBE_NOISE_RATIO * _get_usual_share(kind, served)
+    elif served.failed_count >= 1 and _has_share_grown(history):
+        has_surplus, harmed_share = True, min(max(_STRICT_HARMED_SHARE, served.share), harmed_share)
     if not (has_surplus or _is_suspect(kind, history, served)):
         lacks_baseline = is_first and is_mixed and served.total_count < _BASELINE_COUNT
         return FailureTest(served, candidate, lacks_baseline=lacks_baseline)
@@ -110,7 +126,7 @@ def compare_failures(
         and candidate.failed_count > 0
         and served.share * candidate.total_count < _MIN_EXPECTED_COUNT
     )
-    ratio = _compute_ratio(kind, served.share, candidate, history.ratio)
+    ratio = _compute_ratio(_get_usual_share(kind, served), harmed_share, candidate, history.ratio)
     return FailureTest(served, candidate, ratio, True, is_unexplained)
 
 
@@ -138,6 +154,25 @@ def record_jobs(gate: ServingGate, kind: FailureKind, count: FailureCount) -> No
     history.jobs = count.add_count(FailureCount(*history.jobs)).limit_total(_JOB_WINDOW_COUNT)[:]
 
 
+def record_unusable_reports(gate: ServingGate, trial: Comparison) -> None:
+    """Count the validations that fail for both models, which random failures rarely cause."""
+    reports = [item.observation for item in trial.invitations.values() if item.observation]
+    count = count_true(item.served_loss == item.candidate_loss == MAX_LOSS for item in reports)
+    record_jobs(gate, FailureKind.NON_FINITE_REPORT, count)
+    history = gate.failures[FailureKind.NON_FINITE_REPORT]
+    jobs = FailureCount(*history.jobs)
+    margin = _BOUND_NORMAL_VALUE * math.sqrt(jobs.variance)
+    history.lowest_share = min(history.lowest_share, jobs.share + margin)
+
+
+def record_broken_device(gate: ServingGate, device_id: str, version: int) -> None:
+    """A device that fails on any weights is no evidence, but a large share of a small fleet."""
+    if gate.device_count <= _SMALL_FLEET_COUNT and len(gate.broken_devices) < _SMALL_FLEET_COUNT:
+        gate.broken_devices[device_id] = version
+        if (history := gate.failures.get(FailureKind.FAILED_PROBE)) is not None:
+            history.jobs = 0.0, 0.0  # They include its failures.
+
+
 def can_count_refusal(gate: ServingGate) -> bool:
     history = gate.failures.get(FailureKind.FAILED_PROBE)
     return history is None or history.jobs[0] < _MAX_REFUSAL_COUNT
@@ -155,11 +190,24 @@ def are_jobs_failing(gate: ServingGate) -> bool:
 def _is_suspect(kind: FailureKind, history: FailureHistory, served: FailureCount) -> bool:
     """Return whether earlier trials or the ordinary jobs suggest a surplus."""
     jobs = FailureCount(*history.jobs)
+    if kind == FailureKind.NON_FINITE_REPORT:
+        return history.ratio != 1
     if kind == FailureKind.FAILED_PROBE and jobs.failed_count >= _MAX_REFUSAL_COUNT / 2:
         return True  # The count may omit refusals.
     # An exponential mean over n values has the variance of a plain mean of 2 n.
     error = math.sqrt(jobs.variance / 2 + served.variance)
     return history.ratio != 1 or jobs.share - served.share > _BOUND_NORMAL_VALUE * error
+
+
+def _has_share_grown(history: FailureHistory) -> bool:
+    jobs = FailureCount(*history.jobs)
+    return jobs.share - math.sqrt(jobs.variance) > history.lowest_share + _MAX_ADDED_SHARE
+
+
+def _get_usual_share(kind: FailureKind, served: FailureCount) -> float:
+    return max(
+        served.share, INITIAL_LOST_SHARE if kind == FailureKind.LOST_PROBE else _MIN_SERVED_SHARE
+    )
 
 
 def _pool_counts(earlier: FailureCount, latest: FailureCount) -> FailureCount:
@@ -178,13 +226,9 @@ def _is_share_higher(first: FailureCount, second: FailureCount, normal_value: fl
 
 
 def _compute_ratio(
-    kind: FailureKind, served_share: float, candidate: FailureCount, earlier_ratio: float
+    share: float, harmed_share: float, candidate: FailureCount, earlier_ratio: float
 ) -> float:
     """Return the likelihood of a surplus over that of none. Only products are bit-exact."""
-    min_share = INITIAL_LOST_SHARE if kind == FailureKind.LOST_PROBE else _MIN_SERVED_SHARE
-    share, harmed_share = max(served_share, min_share), _HARMED_SHARE
-    if kind != FailureKind.NON_FINITE_REPORT:
-        harmed_share += _PROBE_NOISE_RATIO * share
     failure_factor = 1 + harmed_share * (1 - share) / share
     ratio, failed_count = earlier_ratio, round(candidate.failed_count)
     # In this order, the product leaves the range of a float only if the result does.

@@ -27,6 +27,7 @@ from fedpace.serving.hook import has_valid_verdict, record_evaluation
 from fedpace.serving.state import (
     INITIAL_STRICTNESS,
     MAX_STRICTNESS,
+    SERVED_ARM,
     Candidate,
     Comparison,
     FailureKind,
@@ -184,6 +185,14 @@ def apply_job(state: LedgerState, record: JobRecord) -> bool:
 def _record_refusal(state: LedgerState, record: JobRecord) -> None:
     if (invitation := requests.find_unanswered_probe(state, record)) is not None:
         invitation.is_refused = invitation.is_lost = True
+        device, gate = state.find_device(record.device_id), state.metadata.serving
+        has_uploaded = device is not None and device.history.base_version >= state.inference_version
+        if (
+            invitation.arm == SERVED_ARM
+            and not has_uploaded
+            and record.device_id not in gate.broken_devices
+        ):
+            failures.record_broken_device(gate, record.device_id, invitation.version)
     else:
         count = failures.FailureCount(1, 1)
         failures.record_jobs(state.metadata.serving, FailureKind.FAILED_PROBE, count)
@@ -282,6 +291,9 @@ def _record_updates(state: LedgerState, record: PublicationRecord, rows: Rows) -
     if not requests.can_probe(state.metadata):
         gate.usual_losses, gate.recent_losses, gate.loss_level = {}, [], LossLevel()
         return
+    for device_id, version in list(gate.broken_devices.items()):
+        if (device := state.find_device(device_id)) and device.history.base_version >= version:
+            del gate.broken_devices[device_id]
     applied = rows.compress(
         np.frombuffer(record.resolutions, RESOLUTION_DTYPE)["outcome"] == Outcome.APPLIED.value
     )

@@ -161,7 +161,8 @@ class ProbeReviewer(Reviewer):
         return None if self._request_more(_FAILURE_GROWTH_RATIO) else DecisionReason.NOT_BETTER
 
     def _compare_failures(self) -> dict[FailureKind, FailureTest]:
-        invitations = self._trial.invitations.values()
+        broken_devices, items = self._gate.broken_devices, self._trial.invitations.values()
+        invitations = [item for item in items if item.device_id not in broken_devices]
         end_seconds = find_first_pending_seconds(self._trial, self._fleet, self._now_seconds)
         served, candidate = (
             count_probe_failures([item for item in invitations if item.arm == arm], end_seconds)

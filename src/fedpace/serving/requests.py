@@ -214,6 +214,8 @@ def _should_log_refusal(state: LedgerState, record: JobRecord) -> bool:
         return False
     if find_unanswered_probe(state, record) is not None:
         return True
+    if record.device_id in gate.broken_devices:
+        return False
     entry = state.find_shared_entry(record.base_version)
     is_ordinary = (
         entry is not None and entry.probe is None and entry.version > gate.diverged_version

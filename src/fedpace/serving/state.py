@@ -222,6 +222,14 @@ class FailureHistory(StoredState):
     ratio: float = 1.0  # The likelihood ratio for a surplus, since the last acceptance.
     served: tuple[float, float] = (0.0, 0.0)  # The served weights' failed and total count.
     jobs: tuple[float, float] = (0.0, 0.0)  # The same counts of the latest ordinary jobs.
+    # Of validations, `jobs` counts those that fail for both models. This bounds its lowest share.
+    lowest_share: float = 1.0
+
+
+class ClaimedGain(NamedTuple):
+    served_loss: float
+    candidate_loss: float
+    absent_count: int = 0  # The reports since a trial last had one near it.
 
 
 class ValidatorContact(StoredState, array_like=True):
@@ -270,8 +278,10 @@ class ServingGate(GateBase):
     # The variance of one report's change, over the squared mean loss. None before the first trial.
     change_variance: float | None = None
     # The equal or outlying gains of accepted trials; see `constant_reports.py`.
-    accepted_constants: list[tuple[float, float]] = []
+    accepted_constants: list[ClaimedGain] = []
     failures: dict[FailureKind, FailureHistory] = {}
+    # By device_id: the version on which it failed with the served weights, until it uploads again.
+    broken_devices: dict[str, int] = {}
     loss_level: LossLevel = msgspec.field(default_factory=LossLevel)
     median_ratio: float = 1.0  # The rise of the median device's loss that acceptances have caused.
     groups: dict[str, GroupHistory] = {}

@@ -16,7 +16,7 @@ from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.rollout import channels
 from fedpace.rollout.state import Regressions
 from fedpace.serving import budget, departures, failures, groups, loss_review, requests
-from fedpace.serving.constant_reports import record_constants
+from fedpace.serving.constant_reports import expire_constants, record_constants
 from fedpace.serving.estimates import compute_quantile
 from fedpace.serving.fleet import FleetView, describe_fleet
 from fedpace.serving.formats import is_format_4
@@ -158,6 +158,8 @@ def review_trial_if_due(state: LedgerState, evidence: Evidence) -> None:
     has_result = decision.reason not in REASONS_WITHOUT_RESULT
     if evidence == Evidence.VALIDATION and has_result and not is_format_4(metadata):
         gate.have_validators_refused = decision.reason in _HARM_REASONS
+        expire_constants(gate, trial, fleet.sampling_ratio * fleet.known_validator_count)
+        failures.record_unusable_reports(gate, trial)
         if decision.reason == DecisionReason.ACCEPTED:
             record_constants(gate, trial)
     if trial.is_confirmation:
@@ -228,7 +230,7 @@ def restart_gate(metadata: Metadata, regressions: Regressions | None = None) -> 
     if regressions is None:
         gate.has_found_harm, gate.loss_excess = False, 0.0
         gate.have_validators_refused, gate.accepted_constants = False, []
-        gate.failures = {}
+        gate.failures, gate.broken_devices = {}, {}
         for history in gate.groups.values():
             history.changes.clear()
         groups.reset_accepted_changes(gate)

@@ -1,0 +1,13 @@
+# One device that always failed delayed a small fleet's model
+
+**Found by** an independent tester (a model), checking [the fix](failures-pass-the-gate.md) that caused it.
+
+**How it showed.** One of 12 devices had a NaN training loss on any weights. The trained model was not served by version 304, against 143 before.
+
+**Cause.** Its refusals made every trial suspicious, and therefore large, and the budget delayed the next one in proportion.
+
+**Fix.** In a fleet of up to 64, a device is no evidence once it has failed on the served weights without any upload since their version. Its next upload ends that. Validations already omit a report that fails for both models.
+
+**Limit.** In a larger fleet, such devices count as random failures, and enlarge the trials if they have over about 1% of the jobs.
+
+**Test.** `test_device_that_fails_on_any_weights_enlarges_no_later_trial`.
