@@ -9,6 +9,7 @@ from fedpace.ledger.snapshot import encode_snapshot
 from fedpace.protocol.messages import FAILURE_HEADER
 from fedpace.serving.check_ins import build_refusal_record
 from fedpace.serving.failures import are_jobs_failing
+from tests.serving.test_probes import ProbedFleet
 from tests.support.core import MemoryCoordinator
 from tests.support.failing_fleet import FailingFleet
 from tests.support.raw_device import RawDevice, create_payload, get_admin_json
@@ -76,6 +77,18 @@ def test_refusals_of_ordinary_jobs_add_a_bounded_number_of_records():
         assert fleet.apply_record(record)
         assert (record_count := record_count + 1) < 100
     assert are_jobs_failing(fleet.state.gate)
+
+
+def test_reported_divergence_does_not_count_for_the_job_of_the_same_check_in():
+    fleet = ProbedFleet()
+    fleet.train_until_probe(0)
+    record = build_refusal_record(fleet.state, "meter-0", None, fleet.get_time())
+    fleet.start_job("meter-0")
+    assert fleet.apply_record(record)
+    invitation = list(fleet.state.gate.trial.invitations.values())[-1]
+    assert (invitation.device_id, invitation.is_refused) == ("meter-0", False)
+    assert fleet.apply_record(build_refusal_record(fleet.state, "meter-0", None, fleet.get_time()))
+    assert invitation.is_refused
 
 
 def test_format_4_logs_no_refusal():

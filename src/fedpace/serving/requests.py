@@ -229,7 +229,9 @@ def find_unanswered_probe(state: LedgerState, record: JobRecord) -> Invitation |
         return None
     invitation = trial.invitations.get(get_probe_key(record.base_version, record.device_id))
     if record.base_version < 0:
-        items = reversed(trial.invitations.values())
+        # The check-in that reports the failure can have started a probe, which is logged first.
+        latest = reversed(trial.invitations.values())
+        items = (item for item in latest if item.time_seconds < record.time_seconds)
         invitation = next((item for item in items if item.device_id == record.device_id), None)
         invitation = None if invitation and invitation.is_lost else invitation
     return None if not invitation or invitation.has_report or invitation.is_refused else invitation

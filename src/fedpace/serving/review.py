@@ -227,7 +227,9 @@ class Reviewer(abc.ABC):
             quorum_count = 1 if trial.is_confirmation else _QUORUM_COUNT
             quorum_count = min(quorum_count, fleet.known_validator_count)
             if self._needs_all:
-                quorum_count = max(fleet.validator_count, fleet.listed_validator_count)
+                # Of dozens of requests, one is nearly always lost.
+                listed_count = math.ceil(_ASKED_SHARE * fleet.listed_validator_count)
+                quorum_count = listed_count if fleet.sampling_ratio > 1 else fleet.validator_count
             if count >= max(1, quorum_count):
                 return True
             review.reason = DecisionReason.TOO_FEW_REPORTS
