@@ -12,7 +12,7 @@
 | Validators that were all in the canary channel were forgotten | They cannot be asked, and that counted as silence | A confirmation's silence does not count during a release |
 | After those fixes, one validator overruled two slower ones that had refused, and nine overruled a tenth (a second tester) | A confirmation ended after an idle hour, or at 90% | It asks all online validators, and after a refusal needs all of their reports |
 | After those fixes, a validator with a tiny loss hid the other's harm (the same tester) | The ordinary loss was the absurd half | A half that shows harm is kept |
-| In a fleet of over 4,096, a validator that checked in less than hourly missed confirmations (found by reading) | The panel lacked it, so an idle hour ended the trial | The gate lists up to 64 validators by name, and awaits those that are online. That logs one check-in of each per `report_timeout_seconds`. As in a small fleet, a gap of over two hours is known only from the second contact |
+| In a fleet of over 4,096, a validator that checked in less than hourly missed confirmations (found by reading) | The panel lacked it, so an idle hour ended the trial | The gate lists up to 64 validators by name, and awaits those that are online. After a refusal it needs 90% of their reports, since dozens of requests nearly always lose one. That logs one check-in of each per `report_timeout_seconds`. As in a small fleet, a gap of over two hours is known only from the second contact |
 | A confirmation that was open when thresholds were configured skipped them | The change of mode kept the trial | It cancels the trial |
 
 **Cost.** While a known validator is offline, or the fleet has over 4,096 devices and too few validators for a full sample, a confirmation waits for four times `report_timeout_seconds`, an hour by default.

@@ -12,4 +12,4 @@
 
 **Cost.** False gains that differ by device are forgotten sooner. With a third of the validators, the worst of six runs rose from 1.02 to 1.08 times the lowest loss; with a fifth, from 1.03 to 1.05.
 
-**Test.** `test_recurring_gain_of_a_minority_is_served`.
+**Test.** `test_recurring_gain_of_a_minority_is_served`, and an expected failure for the limit.

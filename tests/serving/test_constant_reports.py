@@ -80,3 +80,19 @@ def test_recurring_gain_of_a_minority_is_served(device_count):
     driver.check_in(fleet[0])
     driver.run_fleet(39.5 * 900, check_in_seconds=10, version_seconds=900)
     assert {version // 10 for version in driver.served_versions[1:]} == {0, 1, 2, 3}
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a constant gain looks the same")
+def test_gain_that_recurs_in_the_next_trial_is_served():
+    """Each version fits the minority's data of its time, at a small cost to the rest."""
+    fleet = create_validators(40)
+    minority = set(fleet[::4])
+
+    def get_loss(validator, version):
+        is_fitted = version > driver.metadata.inference_version
+        return (0.1 if is_fitted else 1.1) if validator in minority else 0.1 + 0.001 * is_fitted
+
+    driver = GateDriver(fleet, get_loss, noise=0.002)
+    driver.check_in(fleet[0])
+    driver.run_fleet(2 * HOUR, check_in_seconds=10, version_seconds=900)
+    assert driver.metadata.inference_version > 1

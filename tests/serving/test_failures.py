@@ -152,12 +152,20 @@ def test_random_failures_that_begin_late_hold_no_gains():
     assert driver.metadata.version - driver.metadata.inference_version <= 12
 
 
-@pytest.mark.parametrize("seed", range(3))
-def test_tolerated_surpluses_of_failures_do_not_add_up(seed):
+_ADDED_SHARE = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="only served failures make the test strict"
+)
+
+
+@pytest.mark.parametrize(
+    ("seed", "max_share"),
+    [(0, 0.075), (1, 0.075), (2, 0.075), pytest.param(0, 0.01, marks=_ADDED_SHARE)],
+)
+def test_tolerated_surpluses_of_failures_do_not_add_up(seed, max_share):
     """Each version fails on one further device of 200."""
     driver = FlakyDriver(200, 0.02, lambda index, version: index < version, seed)
     driver.run_fleet(2 * HOUR, check_in_seconds=5, version_seconds=240)
-    assert driver.metadata.inference_version <= 0.075 * 200
+    assert driver.metadata.inference_version <= max_share * 200
 
 
 def test_failures_that_a_version_has_repaired_excuse_no_later_ones():
