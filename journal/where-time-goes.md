@@ -167,3 +167,55 @@ Capped links on one machine show the collapse and its fix, but with 100 Mbit/s, 
 
 7. With 40 million known devices and the publisher killed, does a window of transfers bring 24 nodes within 1.5 times their links' limit, or does it throttle links of 100 to 500 MB/s? Release 0.4.0 and the new code alternate on the same machines, each run on a new installation, and one run is replayed.
 8. If it does not, what do the nodes wait for then?
+
+## 24 machines with the window of transfers
+
+**The target of 1.5 times the links' limit is missed: 2.1 to 2.2 times, against 2.2 to 2.7 for release 0.4.0.** The method is the one above. Each run had a new installation, its own measurement of the links, a warm-up of 45 s, and the publisher killed in second 10. Rates are of seconds 13 to 35. A cycle now obeys a node's second `wait` before it chooses another node.
+
+The order on one cluster was: `f9b7dc76`, 0.4.0, 0.4.0, new, 0.4.0, new, new. *New* is `79c1944b` without the cork on paced downloads. The first run found that stall, and gave 8,800 cycles/s, 2.21 times its limit. So the order is interleaved, but not strictly alternating.
+
+| One value per run | Release 0.4.0 | New |
+|---|---|---|
+| **Cycles/s** | 7,240, 7,630, 7,820 | 7,630, 9,160, 7,770 |
+| Before the kill, seconds 2 to 10 | 11,330, 8,270, 11,750 | 9,140, 10,470, 9,700 |
+| Links, MB/s: mean (slowest) | 209 (94), 254 (166; only 15 measured), 284 (158) | 222 (84), 255 (111), 228 (116) |
+| Limit: the survivors' links over 300 KB | 15,900, 19,500, 21,300 | 17,000, 19,500, 17,000 |
+| **Ratio to the limit** | **2.19, 2.55, 2.72** | **2.22, 2.13, 2.18** |
+| Upload: p50; p99, s | 1.31, 0.96, 1.15; 5.6, 4.7, 4.9 | 0.90, 0.65, 0.71; 3.4, 4.0, 4.5 |
+| Check-in | 0.45, 0.43, 0.43; 1.6, 2.8, 1.8 | 0.48, 0.37, 0.37; 1.3, 1.9, 1.4 |
+| Download | 0.06, 0.07, 0.06; 0.5, 0.6, 0.5 | 0.08, 0.07, 0.07; **1.9, 2.0, 2.4** |
+| Longest gap between versions after the takeover, s | 4.9, 5.1, 5.4 | 4.3, 4.2, 4.3 |
+| A step's totals returned from 50%, 90% and all holders, s | 1.6, 2.4, 2.5; 1.6, 2.4, 2.7; 1.3, 2.3, 2.7 | 1.1, 1.8, 2.2; 1.1, 1.8, 2.1; 1.3, 2.6, 2.8 |
+| Workers, % of the survivors' cores | 19, 20, 20 | 22, 26, 24 |
+| Ledger process; sums | 4, 4, 4; 1, 2, 1 | 5, 5, 5; 2, 2, 2 |
+| Tunnels | 10, 11, 11 | 11, 12, 11 |
+| Steal | 19, 20, 16 | 18, 18, 22 |
+| Idle | 44, 41, 45 | 41, 34, 35 |
+| Sending, % of the link's rate; the disk is busy | 56, 50, 44; 20, 24, 20 | 54, 57, 54; 21, 27, 25 |
+| An upload's mean time in the node, ms | 1,650, 1,370, 1,460 | 1,050, 920, 1,060 |
+| Of which the commit; the copies | 454, 434, 416; 122, 120, 103 | 453, 327, 320; 85, 81, 83 |
+| A check-in's barrier; etcd's append, ms | 338, 375, 326; 131, 137, 118 | 410, 294, 263; 145, 92, 94 |
+| Why the last were last | They waited for the commit limit | The same, and a node that had lost half its cores to steal refused their download or told them to wait, for up to 37 s |
+
+The ledger's count equalled the acknowledgements in all seven runs, and none of the 2% of final receipts that were fetched was lost. REPLAY
+
+**The gain in rate is within the spread of the runs,** and before the kill the new code was slower in two runs of three. Uploads are faster, and downloads have a longer tail. On a cluster with links of 312 MB/s, an earlier commit carried 12,850 cycles/s without a seal, 1.9 times its limit.
+
+### Each change's own gain
+
+| Change | Gain | Where |
+|---|---|---|
+| The window of transfers | None here: alone it gave 2.96 times the limit in one run on another cluster. It ends the collapse on full links | [Design](transfer-window.md), [runs](capped-links.md) |
+| The GIL's switch interval | A step's sums, 2.6 s to 1.5 in single runs | [The publisher's event loop](publisher-event-loop.md) |
+| Spans merged in batches | The loop's longest block, 300 ms to 9 | The same |
+| No cork on a paced download | The median download, 0.26 s to 0.07. It undoes a stall that the window had added | This table, and the run of `f9b7dc76` |
+| Voters without devices or payloads; longer waits for a voter's records | None, and worse. Not kept | The publisher's event loop |
+
+### What stands in the way
+
+| Obstacle | The measurement that shows it |
+|---|---|
+| A cycle waits twice for the ledger, and each wait is three of etcd's appends | Barrier and commit take 0.6 to 0.9 s together. With 16,000 in progress, 1.5 times the limit needs a whole cycle in 1.2 to 1.4 s. More cycles in progress only lengthened the queues |
+| Every node applies every record in one Python thread, and the voters also publish and pass on records | At 13,000 cycles/s, that thread was in a call for 68% of the samples on an ordinary node, and 78 to 83% on the voters. Taking the voters' devices away did not change it |
+| A step waits for its slowest holder, and a step of over 4 s starts the commit limit | The rate by second still falls to about 2,500 for some seconds of each run |
+| The limit is that of idle machines | It comes from four bulk streams per machine. With real traffic, the tunnel's one thread used 0.7 cores at 12,400 cycles/s, which allows about 18,000, where that cluster's limit was 21,900. The host withheld up to half of a machine's cores |
