@@ -197,7 +197,7 @@ The order on one cluster was: `f9b7dc76`, 0.4.0, 0.4.0, new, 0.4.0, new, new. *N
 | A check-in's barrier; etcd's append, ms | 338, 375, 326; 131, 137, 118 | 410, 294, 263; 145, 92, 94 |
 | Why the last were last | They waited for the commit limit | The same, and a node that had lost half its cores to steal refused their download or told them to wait, for up to 37 s |
 
-The ledger's count equalled the acknowledgements in all seven runs, and none of the 2% of final receipts that were fetched was lost. REPLAY
+The ledger's count equalled the acknowledgements in all seven runs, and none of the 2% of final receipts that were fetched was lost. The last run was replayed whole on a load machine: 64 versions and 334,289 updates, in 430 s.
 
 **The gain in rate is within the spread of the runs,** and before the kill the new code was slower in two runs of three. Uploads are faster, and downloads have a longer tail. On a cluster with links of 312 MB/s, an earlier commit carried 12,850 cycles/s without a seal, 1.9 times its limit.
 
