@@ -30,4 +30,4 @@ The kinds are separate because each has its own usual share, which would hide th
 | 500 | 2% | 7 | 0 | 2.0 | 3.5 |
 | 500 | 10% | 10 | 0 | 2.2 | 4.0 |
 
-**Cost without failures.** The six small tasks gave the same ratios to three digits, with one seed. Of three large tasks with seed 2, two kept their speed-up (10.67 and 3.22). That of the keyword task, which validates, went from 1.58 to 1.40, at an equal final loss; an intermediate version had 1.52. It reports no failure, so the likely cause is the [discarded gains](bugs/noisy-false-gain-excuses-regressions.md), whose expiry came later. One seed does not separate that from chance.
+**Cost without failures.** The six small tasks gave the same ratios to three digits, with one seed. Of three large tasks with seed 2, two kept their speed-up (10.67 and 3.22). That of the keyword task, which validates, went from 1.58 to 1.56. It was 1.40 before [discarded gains expired](bugs/recurring-gain-is-withheld.md). Only that task was run again after the expiry.
