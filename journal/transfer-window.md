@@ -24,14 +24,14 @@ Two generators were used. A has one process, and measures the capacity with 8 de
 
 | Five times the capacity, generator A | Per second | Of the run's capacity | Longest gap, s |
 |---|---|---|---|
-| Jobs | 78.7, 73.0, 69.3 | 115, 100, 106% | 7.5, 7.0, 5.0 |
+| Jobs | 78.7, 73.0, 69.3, 79.9 | 115, 100, 106, 109% | 7.5, 7.0, 5.0, 5.7 |
 | Jobs, no workers | 66.6 | 120% | 6.1 |
-| Reconnection | 96.5, 82.2, 86.2 | 106, 94, 101% | 6.3, 5.2, 5.2 |
-| Without `Expect` | 69.5 | **73%** | 5.9 |
-| At 250 kbit/s | 49.4; 14.8 with most cores stolen | **55%, 18%** | 5.9, 8.4 |
-| Five nodes, one slow link, closed loop | 97.8, 100.5, 102.6 | **73, 75, 77%** of 134 | 8.9, 7.7, 7.4 |
+| Reconnection | 96.5, 82.2, 86.2, 83.1 | 106, 94, 101, 86% | 6.3, 5.2, 5.2, 6.1 |
+| Without `Expect` | 69.5, 61.9 | **73, 68%** | 5.9, 5.8 |
+| At 250 kbit/s | 49.4, 14.8 (on a busy host), 37.6 | **55, 18, 41%** | 5.9, 8.4, 5.2 |
+| Five nodes, one slow link, closed loop | 97.8, 100.5, 102.6, 88.7 | **73, 75, 77, 66%** of 134 | 8.9, 7.7, 7.4, **10.7** |
 
-With B, the two reconnections in bold gave 95 (87%) and 85 (80%). With A, the trace at 250 kbit/s shows 870 bodies that stall on an idle link, and then arrive together when the arrivals end. So probably A's one process is saturated. A fleet behind a shared bottleneck that suddenly clears would do the same.
+Each row's last run follows the later finds below, except without workers. With B, clients without `Expect` gave 95 and 93 (87 and 96% of the run's closed loop), and 250 kbit/s gave 85 and 80 (80 and 72%). An embedded node gave 61 jobs and 110 uploads per second, of 60 and 120. With A, the trace at 250 kbit/s shows 870 bodies that stall on an idle link, and then arrive together when the arrivals end. So probably A's one process is saturated. A fleet behind a shared bottleneck that suddenly clears would do the same.
 
 ## Each part's own gain
 
@@ -68,13 +68,21 @@ Later finds: [other programs' traffic](bugs/foreign-traffic-throttles-slow-devic
 
 ## What stands in the way
 
-- **One slow link gives 69 to 77% of the summed limit, not 80%.** The outbound links are 85 to 89% used, and about 5 MB/s of that are totals, etcd, acknowledgements and handshakes. Without the commit limit and hedged sums it was 82%, but a step took 10 s. A job threshold of 1 s gave 96 per second, a commit lease of 0.4 to 0.5 s 101 and 104, and a floor of 0.3 s 101. The slow node also receives a full share of copies. When it publishes, one run had a gap of 13 s.
+- **Slow devices still make the limit oscillate.** At 250 kbit/s the links are 72 to 81% used. They load the link 3 s after the limit admits them, and each step's burst stops the starts for a moment. A window over all transfers in progress, sized by their duration on an idle link, would need no such prediction, and was not tried.
+- **One slow link gives 66 to 77% of the summed limit, not 80%.** The outbound links are 85 to 89% used, and about 5 MB/s of that are totals, etcd, acknowledgements and handshakes. Without the commit limit and hedged sums it was 82%, but a step took 10 s. A job threshold of 1 s gave 96 per second, a commit lease of 0.4 to 0.5 s 101 and 104, and a floor of 0.3 s 101. The slow node also receives a full share of copies. When it publishes, one run had a gap of 13 s.
 - **Between sites 80 ms apart,** a closed loop of uploads gave 55 per second, against 66 for release 0.4.0, whose overload gave 0 against 48. Dividing the signal by 2 to 3 and a floor of 1.5 s gave 55 to 60 and a gap of 11 s, so the copies' TCP is probably the limit.
 - **On very slow links the least limit is too large.** With five uplinks of 20 Mbit/s and uploads of 200 KB, a step's totals took 8 to 12 s, and the gap was 17 to 21 s for an interval of 5.
 - **Downloads that fit the kernel's buffer,** below about 50 KB, return their slot at once, so the window hardly limits them.
 
 ## Cost
 
-At 300 Mbit/s with two workers, a closed loop gave 235 jobs per second against 240, and an upload's p99 was 1.8 s against 4.2. A burst of 4,000 on loopback with the leader killed had a p99 of 4.4, 4.0 and 4.2 s, against 2.9, 4.1 and 4.7 s for release 0.4.0, alternately. A paused publisher and 5% of random loss made no transfer wait. Under load a node opens and resets 40 connections per second.
+| Uncapped loopback, alternately, on a host of varying speed | Release 0.4.0 | With the window |
+|---|---|---|
+| Cycles per second | 1,539, 684, 1,249 | 1,607, 756, 1,381 |
+| CPU-ms per cycle | 2.97, 4.23, 3.41 | 2.89, 4.21, 3.44 |
+| A burst of 4,000 with the leader killed: p99, s | 4.1, 4.2, 4.8 | 3.9, 4.2, 4.6 |
+| The same, with an earlier version of the window | 2.9, 4.1, 4.7 | 4.4, 4.0, 4.2 |
+
+At 300 Mbit/s with two workers, a closed loop gave 235 jobs per second against 240, and an upload's p99 was 1.8 s against 4.2. A paused publisher and 5% of random loss made no transfer wait. Under load a node opens and resets 40 connections per second.
 
 The clients of all releases, the C library and the firmware completed their tests against a patched node that refused 30% of the transfers, delayed others by 2.5 s and always had small receive buffers.

@@ -9,7 +9,7 @@ import pytest
 from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.transport.plateau import PlateauDetector, Traffic
 from fedpace.transport.transfer_window import TransferKind, TransferWindow
-from tests.support.shared_link import BODY_BYTES, SharedLink
+from tests.support.shared_link import BODY_BYTES, Flow, SharedLink
 
 
 async def offer_load(link, seconds, *loads):
@@ -140,6 +140,18 @@ async def test_overload_of_uploads_starves_no_other_transfer():
     rates, _ = await offer_load(link, 20, *loads)
     for rate, label, *_ in loads[1:]:
         assert rates[label] == pytest.approx(rate, rel=0.2)
+
+
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the least limit leaves a step a ninth of the link"
+)
+async def test_totals_cross_an_overloaded_link_of_20_megabits_within_an_interval():
+    link, load = SharedLink(25), (60, None, TransferKind.UPLOAD, 2 * BODY_BYTES)
+    await offer_load(link, 20, load)
+    totals = Flow(3_700_000, math.inf, math.inf, asyncio.get_running_loop().create_future())
+    link.flows.append(totals)
+    await offer_load(link, 5, load)
+    assert totals.is_complete.done()
 
 
 async def test_refusals_spread_the_retries():
