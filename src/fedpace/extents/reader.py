@@ -266,7 +266,7 @@ class ExtentReader:
             nearest_first = self._sort_by_distance(holders)
         likely = [locations.node_name, *serving_urls, *nearest_first]
         if has_kind(extent.file_name, "ledger") and not locations.is_holder(extent):
-            likely.append(likely.pop(0))  # A failed local read costs a third of a lookup's time.
+            likely.append(likely.pop(0))  # It saves each lookup a failed read in a thread.
         likely.sort(key=lambda name: self._sources[name].demotion_end_time > now)
         absent_nodes = locations.placement.absent_nodes
         others = sorted(

@@ -49,7 +49,7 @@ class EncodedReceipts(NamedTuple):
 
 
 def encode_receipts(receipts: Rows, format_version: int) -> EncodedReceipts:
-    """It takes about 0.4 s for a million receipts."""
+    """It takes about 0.6 s for a million receipts."""
     has_filters = format_version >= _FILTER_FORMAT_VERSION
     data, buckets = _sort_into_buckets(
         receipts, _RECEIPTS_PER_BUCKET if has_filters else _RECEIPTS_PER_BUCKET_IN_FORMAT_4
