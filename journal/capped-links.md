@@ -32,17 +32,17 @@ The targets are 90% of the capacity for `jobs`, 80% of it for the reconnections,
 |---|---|---|---|---|---|---|
 | `jobs` | 0.4.0 | 0.1 | 0 | 0 | 16.8 | 0.0 |
 | | 9ab86b7b | 80.5 | 90 | 100 | 6.0 | 0.0 |
-| | f3c700b1 | 59.4, 77.6 | 66, 87 | **74**, 96 | 5.5, 7.2 | 2.9, 0.7 |
+| | f3c700b1 | 59.4, 77.6, 77.5 | 66, 87, 86 | **74**, 96, 96 | 5.5, 7.2, 7.8 | 2.9, 0.7, 0.2 |
 | `reconnection` | 0.4.0 | 29.0 | 24 | 28 | 24.6 | 0.1 |
 | | 9ab86b7b | 107.4 | 90 | 103 | 5.2 | 0.0 |
-| | f3c700b1 | 88.8, 102.2 | 74, 85 | 85, 98 | 4.9, 5.7 | 1.8, 0.2 |
+| | f3c700b1 | 88.8, 102.2, 102.1 | 74, 85, 85 | 85, 98, 98 | 4.9, 5.7, 5.1 | 1.8, 0.2, 0.1 |
 | `slow-reconnection` | 9ab86b7b | 86.5 | 72 | 83 | 6.3 | 0.0 |
-| | f3c700b1 | 78.8, 86.0 | 66, 72 | **75**, 82 | 6.6, 5.9 | 0.7, 0.1 |
+| | f3c700b1 | 78.8, 86.0, 80.3 | 66, 72, 67 | **75**, 82, **77** | 6.6, 5.9, 7.8 | 0.7, 0.1, 0.2 |
 | `reconnection-without-expect` | 9ab86b7b | 88.8 | 74 | 85 | 6.8 | 0.3 |
-| | f3c700b1 | 83.2, 90.3 | 70, 76 | 80, 86 | 7.7, 5.5 | 0.5, 0.0 |
+| | f3c700b1 | 83.2, 90.3, 89.4 | 70, 76, 75 | **79.7**, 86, 86 | 7.7, 5.5, 7.3 | 0.5, 0.0, 0.0 |
 | `slow-node` | 0.4.0 | 53.7 | 40 | | 24.0 | 0.3 |
 | | 9ab86b7b | 67.4 | **50** | | 10.0 | 2.6 |
-| | f3c700b1 | 94.5, 97.8 | **70**, **73** | | 7.6, 9.8 | 0.4, 0.1 |
+| | f3c700b1 | 94.5, 97.8, 90.0 | **70**, **73**, **67** | | 7.6, 9.8, 9.8 | 0.4, 0.1, 0.1 |
 
 With seven workers per node, the default on these cores, 9ab86b7b had 107.4 uploads/s in `reconnection`, and a gap of 7.1 s. `jobs` was not run so.
 
