@@ -96,3 +96,22 @@ def test_gain_that_recurs_in_the_next_trial_is_served():
     driver.check_in(fleet[0])
     driver.run_fleet(2 * HOUR, check_in_seconds=10, version_seconds=900)
     assert driver.metadata.inference_version > 1
+
+
+@pytest.mark.parametrize("device_count", [40, 200])
+def test_false_gain_is_remembered_while_its_devices_are_offline(device_count):
+    fleet = create_validators(device_count)
+    faulty = set(fleet[::5])
+    honest = [item for item in fleet if item not in faulty]
+
+    class FaultyDriver(GateDriver):
+        def compute_losses(self, validator, trial):
+            return [1.0, 0.6] if validator in faulty else super().compute_losses(validator, trial)
+
+    driver = FaultyDriver(fleet, lambda _, version: compute_true_loss(version))
+    driver.check_in(fleet[0])
+    for validators, hours in [(fleet, 1), (honest, 4), (fleet, 3)]:
+        driver.validators = validators
+        driver.run_fleet(hours * HOUR, check_in_seconds=5, version_seconds=900)
+        assert (1.0, 0.6) in [item[:2] for item in driver.gate.accepted_constants]
+    assert compute_true_loss(driver.metadata.inference_version) <= 1.05 * compute_true_loss(10)

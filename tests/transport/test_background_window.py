@@ -95,6 +95,13 @@ async def test_transfers_compete_with_a_flow_that_never_yields_until_it_has_ende
     assert (await link.measure_traffic(5))[1] < 0.03
 
 
+async def test_transfers_compete_with_a_flow_behind_a_long_queue():
+    link = SimulatedLink(6e6, round_trip_seconds=0.3)  # A piece also waits on its way back.
+    link.other_delay_seconds, link.other_variation = 0.25, 0.3
+    await link.measure_traffic(6)
+    assert (await link.measure_traffic(24))[0] > 5e5
+
+
 async def test_longer_route_throttles_transfers_only_briefly():
     link = SimulatedLink(12e6)
     link.other_delay_seconds, link.other_variation = 0.08, 0.0

@@ -80,6 +80,15 @@ def test_congestion_needs_a_queue_or_late_copies(delay_seconds, copies, is_conge
     [
         pytest.param([80_000] * 100, 0.5, False, id="other_program"),
         pytest.param([80_000] * 50 + [600_000] * 50, 0.5, False, id="devices_beside_it"),
+        pytest.param(
+            [430_000] * 100,
+            0.5,
+            False,
+            id="devices_with_under_half_from_the_start",
+            marks=pytest.mark.xfail(
+                strict=True, raises=AssertionError, reason="above 35%, the queue counts as own"
+            ),
+        ),
         pytest.param([80_000] * 100, 2.0, True, id="starved_copies"),
         pytest.param([900_000] * 100, 0.0, True, id="own_traffic"),
         pytest.param([10**6] * 20 + [10**8] + [0] * 79, 0.0, True, id="own_backlog"),

@@ -12,7 +12,7 @@ from fedpace.serving.estimates import MAX_LOSS, LossPair, compute_quantile
 from fedpace.serving.groups import get_loss_pair
 from fedpace.serving.state import ClaimedGain, Comparison, ServingGate
 
-_MAX_CONSTANT_COUNT = 64
+_MAX_CONSTANT_COUNT, _MAX_DEVICE_COUNT = 64, 16
 _MAX_ABSENT_COUNT = 64  # So many reports lack a tenth of the fleet with a probability of 0.1%.
 # Of the median distance from the median change, which is 0.67 deviations of normal changes.
 _OUTLIER_RATIO = 4.5
@@ -21,12 +21,14 @@ _ASYMMETRY_RATIO = 3  # Of the outlying gains to the outlying rises.
 # applies if many reports repeat one, since a single false gain can outweigh the other reports.
 _TOLERANCE_SHARE, _WIDE_TOLERANCE_SHARE = 0.25, 0.75
 _CLAIMED_TOLERANCE_SHARE = 0.4  # Below a half, no report without a gain is that close.
+_CEASED_SHARE = 0.25  # Of the devices that claimed a gain. An honest one can be near by chance.
 _CLUSTER_SHARE, _CLUSTER_COUNT = 0.15, 4  # So many reports are not near one gain by chance.
 
 
 def record_constants(gate: ServingGate, trial: Comparison) -> None:
     """Call it when the validation `trial` has accepted its candidate."""
-    pairs = _list_pairs(trial)
+    pairs_by_device = _get_pairs(trial)
+    pairs = list(pairs_by_device.values())
     counts, (limit, rise_limit) = Counter(pairs), _compute_outlier_limits(pairs)
     gains = {pair for pair in pairs if pair.candidate - pair.served < limit}
     # Heavy-tailed noise has outliers on both sides. Discarding only its gains would show a harm.
@@ -41,17 +43,28 @@ def record_constants(gate: ServingGate, trial: Comparison) -> None:
             # A constant that is still reported moves to the end, so that it is dropped last.
             constant = _find_constant(constants, pair, limit) or ClaimedGain(*pair[1:])
             constants = [item for item in constants if item != constant] + [constant]
-    gate.accepted_constants = constants[-_MAX_CONSTANT_COUNT:]
+    gate.accepted_constants = [
+        _add_claims(item, pairs_by_device) or item for item in constants[-_MAX_CONSTANT_COUNT:]
+    ]
 
 
 def expire_constants(gate: ServingGate, trial: Comparison, validator_count: int) -> None:
-    """Firmware claims its gain in every trial. One that has ceased was real, and may recur."""
-    pairs, max_count = _list_pairs(trial), min(_MAX_ABSENT_COUNT, 2 * validator_count)
+    """Firmware claims its gain in every trial. One that has ceased was real, and may recur.
+
+    Its devices may only be offline, so a gain has not ceased until some of them report without it.
+    """
+    pairs, max_count = _get_pairs(trial), min(_MAX_ABSENT_COUNT, 2 * validator_count)
     constants = []
     for item in gate.accepted_constants:
-        is_claimed = any(_is_near(pair, item, _CLAIMED_TOLERANCE_SHARE) for pair in pairs)
-        if (count := 0 if is_claimed else item.absent_count + len(pairs)) < max(max_count, 1):
-            constants.append(item._replace(absent_count=count))
+        if claimed := _add_claims(item, pairs):
+            constants.append(claimed)
+            continue
+        ceased_ids = tuple(
+            name for name in item.device_ids if name in pairs or name in item.ceased_ids
+        )
+        count = min(item.absent_count + len(pairs), _MAX_ABSENT_COUNT)
+        if count < max(max_count, 1) or len(ceased_ids) < _CEASED_SHARE * len(item.device_ids):
+            constants.append(item._replace(absent_count=count, ceased_ids=ceased_ids))
     gate.accepted_constants = constants
 
 
@@ -79,9 +92,20 @@ def remove_constants(gate: ServingGate, pairs: list[LossPair]) -> list[LossPair]
     return [pair for pair in pairs if not _find_constant(constants, pair, limit, share)] or pairs
 
 
-def _list_pairs(trial: Comparison) -> list[LossPair]:
-    reports = [item.observation for item in trial.invitations.values() if item.observation]
-    return [get_loss_pair(1.0, item) for item in reports]
+def _add_claims(gain: ClaimedGain, pairs: dict[str, LossPair]) -> ClaimedGain | None:
+    """Return None if no report claims `gain`."""
+    names = [name for name, pair in pairs.items() if _is_near(pair, gain, _CLAIMED_TOLERANCE_SHARE)]
+    device_ids = tuple(dict.fromkeys([*sorted(names), *gain.device_ids]))[:_MAX_DEVICE_COUNT]
+    return ClaimedGain(gain.served_loss, gain.candidate_loss, 0, device_ids) if names else None
+
+
+def _get_pairs(trial: Comparison) -> dict[str, LossPair]:
+    """Return the reports by device_id."""
+    return {
+        item.device_id: get_loss_pair(1.0, item.observation)
+        for item in trial.invitations.values()
+        if item.observation
+    }
 
 
 def _compute_change_ratio(pair: LossPair) -> float:
@@ -108,6 +132,6 @@ def _find_constant(
 
 
 def _is_near(pair: LossPair, constant: ClaimedGain, share: float = _TOLERANCE_SHARE) -> bool:
-    served, candidate, _ = constant
+    served, candidate = constant[:2]
     distance = max(abs(pair.served - served), abs(pair.candidate - candidate))
     return distance <= share * (served - candidate)

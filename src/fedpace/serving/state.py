@@ -230,6 +230,8 @@ class ClaimedGain(NamedTuple):
     served_loss: float
     candidate_loss: float
     absent_count: int = 0  # The reports since a trial last had one near it.
+    device_ids: tuple[str, ...] = ()  # The latest devices that claimed it.
+    ceased_ids: tuple[str, ...] = ()  # Those of them that have reported without it since.
 
 
 class ValidatorContact(StoredState, array_like=True):

@@ -35,6 +35,7 @@ _MINIMUM_DECREASE_SHARE, _MAX_DECREASE_SHARE, _DECREASE_INTERVAL_SECONDS = 0.15,
 _RECOVERY_SECONDS, _INCREASE_SHARE, _FAST_INCREASE_SHARE = 2.0, 0.15, 0.3
 # A short queue drops packets instead of delaying them. It shows as a slow piece beside this much.
 _SHORT_QUEUE_CONGESTION, _SLOW_PIECE_SECONDS = 0.1, 0.5
+_LONG_QUEUE_CONGESTION = 5.0  # Behind such a queue, a piece is that slow without any loss.
 # A delay that varies this little for this long is that of a longer route, since a queue varies.
 _STEADY_SPREAD, _STEADY_SECONDS = 0.1, 0.8
 # Other traffic that keeps the link congested for this share of the time does not yield, which shows
@@ -178,6 +179,7 @@ class BackgroundWindow:
         if congestion > _SHORT_QUEUE_CONGESTION:
             self._queue_time = now
         is_lossy = self._piece_seconds > _SLOW_PIECE_SECONDS > now - self._queue_time
+        is_lossy &= congestion < _LONG_QUEUE_CONGESTION
         tolerated = min(_JITTER_SHARE * self._piece_seconds / TARGET_DELAY_SECONDS, 1.0)
         is_congested = congestion > max(tolerated, _MAX_CONGESTION)
         self._update_competition(now, is_congested)
