@@ -117,3 +117,9 @@ Each file records one design decision: the problem, every option with its number
 - [The scenario `sites.sequence`](site-sequence.md)
 - [Promises that release 0.4.0 had narrowed](restored-promises.md)
 - [What the fixes of release 0.5.0 cost in throughput](cost-of-fixes-0.5.0.md)
+- [A window of transfers on full links](transfer-window.md)
+- [Measurements on capped links](capped-links.md)
+- [Background transfers on full links](background-transfers.md)
+- [The publisher's event loop on 24 machines](publisher-event-loop.md)
+- [Lookups of sealed receipts](sealed-receipts.md)
+- [Testing a candidate's failures](failure-shares.md)

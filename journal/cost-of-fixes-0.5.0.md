@@ -12,3 +12,16 @@
 The medians lie within the earlier release's range. An earlier comparison with 7315c649 ran on a contended host, and shows only noise: 1,965 to 2,635 against 1,512 to 2,822 embedded, and 1,168 to 2,577 against 1,288 to 2,697 on three nodes.
 
 Check-ins without jobs, bursts and the gate's paths were not timed. The gate's fixes [slow training](bugs/unlabelled-outage-is-noticed-late.md).
+
+## With the limits on transfers
+
+The same method and machine size, on uncapped links. The burst is `python -m benchmarks burst --nodes 3 --server-cpus 18 --processes 10 --devices 15000`, which kills the leader. No run lost an update.
+
+| | Commit | 0.4.0 | That commit |
+|---|---|---|---|
+| Embedded, cycles/s | 1ae61f01 | 3,143, 3,670, 3,647 | 3,497, 3,804, 3,538 |
+| Three nodes, cycles/s | 1ae61f01 | 3,166, 2,970, 3,426 | 3,189, 3,204, 3,275 |
+| Burst p99, s | 1ae61f01 | 7.8, 5.0, 5.1 | 5.0, 5.3, 5.5 |
+| The same | b9556f8f | 7.1, 5.6, 5.2, 5.2, 4.7, 5.4 | 6.3, 5.6, 5.4, 5.5, 5.8, 5.4 |
+
+The rates did not change. The burst's median is 3 and 6% longer, within the earlier release's range in both series, so "no slower" is not shown.

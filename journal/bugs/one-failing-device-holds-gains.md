@@ -11,3 +11,5 @@
 **Limit.** In a larger fleet, such devices count as random failures, and enlarge the trials if they have over about 1% of the jobs.
 
 **Test.** `test_device_that_fails_on_any_weights_enlarges_no_later_trial`.
+
+**Still open.** Another independent tester (a model) saw the original case fail in 1 of 4 runs, and a device that breaks after some uploads in 2 of 3. Such a device is marked only by a refusal in the served arm, and only once the served version is newer than its last upload. In memory, four seeds reached the target after 6.4 to 13.8 hours, against 4.8 to 5.4. No fix was tried. `test_device_that_breaks_after_some_uploads_delays_no_gain` is an expected failure.
