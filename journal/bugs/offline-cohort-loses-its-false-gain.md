@@ -6,6 +6,8 @@
 
 **Fix** (format 5). A stored gain names the latest 16 devices that claimed it. It expires only once a quarter of them have reported without it.
 
+The tester's script then gave 1.00 in five of five runs, and that of the seasonal gain passed twice.
+
 **Failed attempts.**
 
 | Who must report without the gain | Result |
