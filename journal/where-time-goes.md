@@ -168,6 +168,20 @@ Capped links on one machine show the collapse and its fix, but with 100 Mbit/s, 
 7. With 40 million known devices and the publisher killed, does a window of transfers bring 24 nodes within 1.5 times their links' limit, or does it throttle links of 100 to 500 MB/s? Release 0.4.0 and the new code alternate on the same machines, each run on a new installation, and one run is replayed.
 8. If it does not, what do the nodes wait for then?
 
+## Capped links and distant sites on one machine
+
+These are the cases that first showed the collapse, with their own harness, each on eight cores of an otherwise idle machine. Release 0.4.0 and `4b7d04c9` alternated, and no answer was wrong. The capacity is that of a closed loop in the same run. [The project's benchmark](capped-links.md) has the harder variants, the shares of time and the misses.
+
+| One value per run | Target | Release 0.4.0 | `4b7d04c9` |
+|---|---|---|---|
+| Five times the capacity in jobs: per second; % of the capacity | 90% | 6, 2, 0.1; 10, 3, 0 | 77, 76, 77; 113, 119, 119 |
+| The same by reconnection | 80% | 22, 11, 21; 24, 13, 24 | 80, 88, 89; 94, 96, 101 |
+| Longest gap between versions in those, s | 10 | 18, 36, 36 | 5.8, 7.6, 5.9 |
+| Sealed receipts per second on the slowest node | 400 | 78, 82, 82 | 926, 886, 988 |
+| An export's round trips per seal | Under 2 | Not ended in 115 s, 4.2, 9.0 | 0.5, 0.7, 0.7 |
+
+On a machine that was busy with other tests, the jobs once reached only **52%**, with a gap of 11.3 s. The cause was not examined.
+
 ## 24 machines with the window of transfers
 
 **The target of 1.5 times the links' limit is missed: 2.1 to 2.2 times, against 2.2 to 2.7 for release 0.4.0.** The method is the one above. Each run had a new installation, its own measurement of the links, a warm-up of 45 s, and the publisher killed in second 10. Rates are of seconds 13 to 35. A cycle now obeys a node's second `wait` before it chooses another node.
