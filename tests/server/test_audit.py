@@ -150,12 +150,58 @@ class EntryMissingError(Exception):
     """Distinguishes the expected failure from a failed assertion in the setup."""
 
 
+def test_issued_tokens_and_exported_models_have_one_entry_each(start_cluster, tmp_path):
+    directory = start_cluster().directory
+    (tmp_path / "meters.csv").write_text("device_id\na\nb\n")
+    results = [
+        run_fedpace("token", directory, "alice", "--role", "administrator"),
+        run_fedpace("enroll", directory, tmp_path / "meters.csv", tmp_path / "tokens.csv"),
+        run_fedpace("fleet-key", directory),
+        run_fedpace("model", "export", directory, tmp_path / "model.npz"),
+    ]
+    assert [result.stderr for result in results] == [""] * 4
+    assert list_entries(directory) == [
+        ("token", "A token was issued for administrator:alice"),
+        ("token", "Tokens were issued for 2 devices"),
+        ("token", "The key of device tokens with key_id=0 was printed"),
+        ("model", "The inference weights of version 0 were exported"),
+        ("history", "audit"),
+    ]
+
+
+def test_token_is_issued_with_a_warning_if_no_node_takes_the_report(start_cluster):
+    cluster = start_cluster(node_count=3)
+    expected_token = cluster.connection.get_device_token("meter")
+    for names, warning in [(["node1", "node2"], "may not list"), (["node3"], "will not list")]:
+        for name in names:
+            cluster.kill_node(name)
+        result = run_fedpace("token", cluster.directory, "meter")
+        assert (result.stdout.strip(), warning in result.stderr) == (expected_token, True)
+
+
+def test_token_can_be_derived_without_any_request(start_cluster):
+    """A node cannot tell a directory whose `root.key` was used from one whose key was not."""
+    cluster = start_cluster()
+    cluster.stop_nodes()
+    paths = [path for path in cluster.directory.rglob("*") if path.is_file()]
+    contents = [path.read_bytes() for path in paths]
+    token = run_fedpace("token", cluster.directory, "alice", "--role", "administrator").stdout
+    assert [path.read_bytes() for path in paths] == contents
+    cluster.start_node("node1")
+    cluster.wait_until_ready()
+    path = "/v1/models/default/admin/metadata"
+    assert send_request(cluster.connection, path, token=token.strip()).status == 200
+
+
 @pytest.mark.timeout(120)
 @pytest.mark.xfail(
     strict=True, raises=EntryMissingError, reason="a token is derived from root.key, without a node"
 )
-def test_issued_token_has_an_entry(start_cluster):
+def test_token_that_is_issued_without_a_node_has_an_entry(start_cluster):
     cluster = start_cluster()
+    cluster.stop_nodes()
     run_fedpace("token", cluster.directory, "alice", "--role", "administrator")
+    cluster.start_node("node1")
+    cluster.wait_until_ready()
     if not any("alice" in description for _, description in list_entries(cluster.directory)):
         raise EntryMissingError("no entry names the token")

@@ -17,7 +17,7 @@ from fedpace.cli.options import (
 )
 from fedpace.cli.output import print_warning, warn_if_unreadable
 from fedpace.errors import InputError
-from fedpace.protocol.tokens import Role, derive_role_key
+from fedpace.protocol.tokens import Role, derive_role_key, format_subject
 
 if TYPE_CHECKING:
     from fedpace.deployment.connection import Connection
@@ -52,13 +52,16 @@ def print_token(
     refresh: _RefreshOption = False,
 ) -> None:
     """Print a token. It needs no running node."""
-    typer.echo(_load_issuer(directory, refresh).issue_token(role, name))
+    token = _load_issuer(directory, refresh).issue_token(role, name)
+    _report_issuance(directory, f"A token was issued for {format_subject(role, name)}")
+    typer.echo(token)
 
 
 def print_fleet_key(directory: InstallationArgument, refresh: _RefreshOption = False) -> None:
     """Print the key_id and the key with which a provisioning system derives device tokens."""
     issuer = _load_issuer(directory, refresh)
     key_id = issuer.state.current_key_id
+    _report_issuance(directory, f"The key of device tokens with key_id={key_id} was printed")
     typer.echo(f"{key_id} {derive_role_key(issuer.root_secret, Role.DEVICE, key_id).hex()}")
 
 
@@ -83,6 +86,7 @@ def enroll_devices(
     if split_list(labels):  # First, so that the command can be repeated if no node answers.
         store_labels(directory, changes)
     write_tokens(output, issuer, list(changes))
+    _report_issuance(directory, f"Tokens were issued for {len(changes):,} devices")
     typer.echo(f"Wrote the tokens of {len(changes):,} devices to {output}")
     if other_columns:
         typer.echo(f"Columns that --labels could also store: {', '.join(other_columns)[:300]}")
@@ -198,6 +202,13 @@ def _load_issuer(directory: Path, refresh: bool) -> "TokenIssuer":
 
         asyncio.run(synchronize_token_state(connection))
     return connection.issuer
+
+
+def _report_issuance(directory: Path, description: str) -> None:
+    from fedpace.deployment.audit_reports import report_action
+    from fedpace.deployment.connection import load_connection
+
+    report_action(load_connection(directory), "token", description, print_warning)
 
 
 def _print_changed_models(connection: "Connection") -> None:

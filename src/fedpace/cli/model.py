@@ -6,6 +6,7 @@ from typing import Annotated, Literal
 import typer
 
 from fedpace.cli.options import InstallationArgument
+from fedpace.cli.output import print_warning
 
 
 def register_commands(app: typer.Typer) -> None:
@@ -34,8 +35,12 @@ def export_model(
     ] = False,
 ) -> None:
     """Write a published version to a file."""
+    from fedpace.deployment.audit_reports import report_action
+    from fedpace.deployment.connection import load_connection
     from fedpace.deployment.model_export import export_version
 
     kind: Literal["training", "inference"] = "training" if training else "inference"
     version = export_version(directory, output, version, kind)
+    description = f"The {kind} weights of version {version} were exported"
+    report_action(load_connection(directory), "model", description, print_warning)
     typer.echo(f"Wrote the {kind} weights of version {version} to {output}")

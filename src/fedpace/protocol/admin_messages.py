@@ -14,6 +14,8 @@ from fedpace.protocol.storage_status import RedundancyStatus, StorageStatus
 
 # Why a client reads the history. The audit trail has it.
 HistoryPurpose = Literal["export", "verify", "lineage", "audit", "unspecified"]
+# What a command reports to the audit trail, since no other request shows it to a node.
+ReportedAction = Literal["token", "model"]
 # A client that offers this ALPN name beside "http/1.1" skips an overloaded node's connection queue.
 OPERATOR_PROTOCOL = "fedpace-operator"
 # Upper bounds of the delay from a base version's publication to the upload: a device's speed.
@@ -164,3 +166,8 @@ class RollbackRequest(msgspec.Struct, frozen=True, forbid_unknown_fields=True, o
 
 class RollbackResult(msgspec.Struct, frozen=True):
     version: int | None  # The new version. None: another control change came first.
+
+
+class ActionReport(msgspec.Struct, frozen=True):
+    action: ReportedAction
+    description: str

@@ -9,6 +9,7 @@ from fedpace.ledger.records import Record
 from fedpace.ledger.repetitions import is_repetition
 from fedpace.ledger.state import Metadata
 from fedpace.ledger.timeline.events import describe_record
+from fedpace.protocol.admin_messages import ActionReport
 from fedpace.protocol.tokens import REVOCATION_PREFIX
 from fedpace.rollout import channels
 from fedpace.server.replica.replica import Replica
@@ -54,6 +55,9 @@ class AuditLog:
     async def log_label_read(self, actor: str) -> None:
         if not self._is_recent(key := (actor, "history", "labels")):
             await self._log_read(actor, "history", "labels", key)
+
+    async def log_reported_action(self, actor: str, report: ActionReport) -> None:
+        await self._log_read(actor, report.action, report.description, (actor, report.action, ""))
 
     def _is_enabled(self) -> bool:
         return self._replica.state.format_version >= records.AUDIT_FORMAT_VERSION

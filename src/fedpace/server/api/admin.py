@@ -16,7 +16,7 @@ from fedpace.ledger.settings import Settings
 from fedpace.log.ledger_log import MAX_RECORD_BYTES
 from fedpace.policy.interface import Pace
 from fedpace.policy.resumption import is_resumable_change
-from fedpace.protocol.admin_messages import HistoryPurpose
+from fedpace.protocol.admin_messages import ActionReport, HistoryPurpose
 from fedpace.protocol.reasons import RefusedError
 from fedpace.protocol.tokens import Role
 from fedpace.rollout.labels import validate_label_record
@@ -117,6 +117,7 @@ class AdminApi:
             Route("metadata", f"{prefix}/metadata", {"GET": self._get_metadata}),
             Route("records", f"{prefix}/records", {"POST": self._commit_record}),
             Route("history", f"{prefix}/history", {"GET": self._get_history}),
+            Route("actions", f"{prefix}/actions", {"POST": self._log_action}),
             Route("extents", model_prefix + EXTENTS_PATTERN, {"POST": self._read_extents}),
             Route("access", model_prefix + ACCESS_PATTERN, {"GET": self._check_access}),
         ]
@@ -190,6 +191,12 @@ class AdminApi:
         await self._services.audit_log.log_history_read(actor, next(purposes, "unspecified"))
         history = capture_history(self._replica.state, self._replica.get_unsealed_records())
         return build_response(BINARY_TYPE, encode_value(history))
+
+    async def _log_action(self, request: Request) -> Response:
+        actor = await authorize_administrator(self._services, request)
+        report = await request.read_json(ActionReport, MAX_RECORD_BYTES)
+        await self._services.audit_log.log_reported_action(actor, report)
+        return build_json_response({})
 
     async def _check_access(self, request: Request) -> Response:
         """A worker calls this before it reads extents from its own disk."""
