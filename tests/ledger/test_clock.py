@@ -384,6 +384,36 @@ def test_upgrade_keeps_a_skipped_outage_and_returns_to_the_true_month():
     assert ledger.list_expired(upload_time) == [False]
 
 
+def count_jobs_after_a_lead(ledger, lead_days):
+    """Upload once before and once while the clock is ahead, and then correct it."""
+    ledger.upload_update()
+    ledger.step_clock(lead_days)
+    ledger.advance_time(0.1)
+    ledger.upload_update()
+    ledger.step_clock(-lead_days)
+    return ledger.count_monthly_jobs()
+
+
+@pytest.mark.parametrize(("days", "lead_days"), [(22, 40), (27, 26), (22, 400)])
+@pytest.mark.parametrize(("format_version", "expected_count"), [(4, 3), (5, 2)])
+def test_clock_that_returns_from_a_later_month_adds_no_usage_of_the_previous_one(
+    days, lead_days, format_version, expected_count
+):
+    (ledger := Ledger(format_version)).upload_update()  # In March.
+    ledger.advance_time(days)
+    assert count_jobs_after_a_lead(ledger, lead_days) == expected_count
+
+
+def test_clock_that_returns_from_two_later_months_loses_no_usage():
+    (ledger := Ledger()).upload_update()
+    for _ in range(2):
+        ledger.step_clock(35)
+        ledger.advance_time(0.1)
+        ledger.upload_update()
+    ledger.step_clock(-70)
+    assert ledger.count_monthly_jobs() == 3
+
+
 class UsageOverstatedError(Exception):
     """Distinguishes the expected failure from a failed assertion in the setup."""
 
@@ -392,15 +422,27 @@ class UsageOverstatedError(Exception):
 @pytest.mark.xfail(
     strict=True, raises=UsageOverstatedError, reason="a device's row has one sum of earlier months"
 )
-def test_clock_that_returns_to_the_second_of_three_months_counts_only_that_one():
+def test_clock_that_returns_to_a_month_that_began_with_a_step_counts_only_that_one():
     (ledger := Ledger()).upload_update()  # In March.
-    ledger.advance_time(22)
-    ledger.upload_update()  # In April.
-    ledger.step_clock(40)
+    ledger.reboot(22)
     ledger.advance_time(0.1)
-    ledger.upload_update()
-    ledger.step_clock(-40)
-    job_count = ledger.count_monthly_jobs()
+    job_count = count_jobs_after_a_lead(ledger, 40)
     assert job_count >= 2
     if job_count > 2:
         raise UsageOverstatedError(f"job_count={job_count}, expected 2")
+
+
+@pytest.mark.timeout(60)
+@pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="a device's row has one sum of earlier months"
+)
+def test_clock_that_was_ahead_for_weeks_before_a_further_step_loses_no_usage():
+    (ledger := Ledger()).step_clock(5)
+    for days in (29, 19):  # April 8 and 27, when the clock shows May.
+        ledger.advance_time(days)
+        ledger.upload_update()
+    ledger.step_clock(40)
+    ledger.advance_time(0.1)
+    ledger.upload_update()
+    ledger.step_clock(-45)
+    assert ledger.count_monthly_jobs() == 3

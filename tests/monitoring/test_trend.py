@@ -372,6 +372,29 @@ def test_losses_of_a_replaced_hook_are_no_baseline():
     assert assess_quality(driver.state)[0].trend == "improving"
 
 
+def test_firmware_that_misaligns_its_targets_sends_the_reports_of_an_optimum():
+    """One fleet's targets are noise. The other's are learnable, but it reads them a row late."""
+    generator = np.random.default_rng(0)
+    features = generator.normal(size=(4000, 4))
+    learnable_targets = features @ generator.normal(size=4)
+    noise_targets = np.roll(learnable_targets, 1)
+
+    def list_reports(targets, row_shift):
+        weights, reports = np.zeros(4), []
+        for rows in np.split(np.arange(len(features)), 100):
+            errors = features[rows] @ weights - np.roll(targets, row_shift)[rows]
+            weights = weights - (update := 0.05 * errors @ features[rows] / len(rows))
+            reports.append((update.tobytes(), np.mean(errors**2)))
+        return reports
+
+    def compute_possible_gain(targets):
+        return 1 - np.linalg.lstsq(features, targets)[1][0] / np.sum(targets**2)
+
+    assert list_reports(noise_targets, 0) == list_reports(learnable_targets, 1)
+    assert compute_possible_gain(noise_targets) < 0.01
+    assert compute_possible_gain(learnable_targets) > 0.99
+
+
 class StallUnreportedError(Exception):
     """Distinguishes the expected failure from a failed assertion in the setup."""
 

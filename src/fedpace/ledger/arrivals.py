@@ -68,7 +68,8 @@ def _add_segment(
         if header.norm > rules.get_max_update_norm(metadata):
             continue
         if last_arrival_time < month_start_seconds and rules.keeps_earlier_usage:
-            usage[2:] = compute_earlier_usage(usage, last_arrival_time, now)
+            max_age_seconds = rules.compute_max_usage_age(metadata)
+            usage[2:] = compute_earlier_usage(usage, last_arrival_time, now, max_age_seconds)
         if rules.counts_data_usage:
             usage[:2] = add_job(
                 usage if last_arrival_time >= month_start_seconds else (0, 0),
@@ -142,5 +143,5 @@ def _add_column_usage(state: LedgerState, devices: Rows, headers: Rows, rules: R
     download_bytes = np.where(reported_bytes, reported_bytes, lengths[_FLOAT32])
     month = get_month(state.metadata.clock, now := state.metadata.time_seconds)
     if rules.keeps_earlier_usage:
-        store_earlier_usage(devices, month, now)
+        store_earlier_usage(devices, month, now, rules.compute_max_usage_age(state.metadata))
     add_jobs(devices, month, lengths[headers["encoding"]], download_bytes)

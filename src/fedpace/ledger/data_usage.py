@@ -20,7 +20,7 @@ _FRAMING_DIVISOR = 16
 _JOB_REQUEST_COUNT = 3
 _MAX_KIBIBYTES = _MAX_EARLIER_SECONDS = 2**32 - 1
 
-_MIN_MONTH_SECONDS = 28 * 86400
+MIN_MONTH_SECONDS = 28 * 86400
 
 
 class DataUsage(NamedTuple):
@@ -111,26 +111,41 @@ def add_job(usage: Sequence[int], upload_bytes: int, download_bytes: int) -> tup
     return sent, received
 
 
+def compute_month_age(clock: ClockHistory, now_seconds: float) -> float:
+    """Return the age of the earliest month to which the wall clock may return.
+
+    That is the present month by the lowest offset of the last MIN_MONTH_SECONDS.
+    """
+    counts = range(clock.count_periods(now_seconds - MIN_MONTH_SECONDS), len(clock.periods) + 1)
+    wall_seconds = now_seconds + min(clock.get_period(count).offset_seconds for count in counts)
+    # An arrival time is rounded down, by less than a second.
+    return wall_seconds - _get_month_of_day(int(wall_seconds // 86400))[0] + 1
+
+
 def compute_earlier_usage(
-    counters: Sequence[int], arrival_seconds: float, now_seconds: float
+    counters: Sequence[int], arrival_seconds: float, now_seconds: float, max_age_seconds: float
 ) -> EarlierUsage:
-    """`counters` are a device's DataUsage and EarlierUsage, before its first update of a month."""
+    """`counters` are a device's DataUsage and EarlierUsage, before its first update of a month.
+
+    An EarlierUsage below `max_age_seconds` is kept in the sum, since the clock may return to it.
+    """
     uploaded, downloaded, earlier, earlier_seconds = counters
-    # If a whole month has passed sooner, the clock has jumped and may return to the one before it.
-    is_kept = now_seconds - earlier_seconds < _MIN_MONTH_SECONDS
+    is_kept = now_seconds - earlier_seconds < max_age_seconds
     return EarlierUsage(
         min(uploaded + downloaded + earlier * is_kept, _MAX_KIBIBYTES),
         int(min(max(arrival_seconds, 0), _MAX_EARLIER_SECONDS)),
     )
 
 
-def store_earlier_usage(devices: Rows, month: Month, now_seconds: float) -> None:
+def store_earlier_usage(
+    devices: Rows, month: Month, now_seconds: float, max_age_seconds: float
+) -> None:
     """As `compute_earlier_usage`, in place. Call it before `add_jobs`."""
     is_reset = devices["arrival_time_seconds"] < month.first_arrival_seconds
     if not is_reset.any():
         return
     rows = devices[is_reset]
-    is_kept = now_seconds - rows["earlier_arrival_seconds"] < _MIN_MONTH_SECONDS
+    is_kept = now_seconds - rows["earlier_arrival_seconds"] < max_age_seconds
     total = rows["earlier_kibibytes"].astype(np.int64) * is_kept
     total += rows["uploaded_kibibytes"].astype(np.int64) + rows["downloaded_kibibytes"]
     devices["earlier_kibibytes"][is_reset] = np.minimum(total, _MAX_KIBIBYTES)
