@@ -10,6 +10,8 @@ from fedpace.ledger.devices import compute_device_key
 from fedpace.ledger.settings import Settings
 from fedpace.protocol.messages import CheckIn
 from fedpace.protocol.reasons import RefusedError
+from fedpace.rollout.failures import FailureTally
+from fedpace.rollout.promotion import count_failed_devices, review_release
 from fedpace.server.activity import Activity
 from fedpace.server.api.check_in import CheckInService
 from fedpace.server.workers.calls import ANSWER_CHECK_IN, CheckInRequest
@@ -84,6 +86,26 @@ def coordinator():
 
 def start_stage(coordinator, region="north", version=1):
     change_channels(coordinator, "promote", version=version, stage=f"region={region}")
+
+
+@pytest.mark.parametrize("record_size", [700, 10**6])
+@pytest.mark.parametrize(
+    ("failed_count", "max_share", "is_aborted"),
+    [(1100, 0.05, False), (2700, 0.05, False), (3300, 0.05, True), (60_000, 1, False)],
+)
+def test_share_of_failures_holds_for_a_large_canary(
+    coordinator, failed_count, max_share, is_aborted, record_size
+):
+    change_settings(coordinator, f"rollout.max_failure_share={max_share}")
+    start_stage(coordinator)
+    tally, metadata = FailureTally(), coordinator.state.metadata
+    for start in range(0, failed_count, record_size):
+        for index in range(start, min(start + record_size, failed_count)):
+            tally.charge_release(coordinator.state, 1, compute_device_key(f"meter-{index}")[0])
+        assert coordinator.apply_record(tally.take_record("first", 1, 0.0))
+    (release := metadata.channels.release).device_count = 60_000
+    assert (review_release(metadata, release, 0.0).action == "abort") == is_aborted
+    assert count_failed_devices(release) == pytest.approx(failed_count, rel=0.09)
 
 
 async def test_failure_counts_only_against_the_version_that_it_names(coordinator):

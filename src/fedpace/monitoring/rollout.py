@@ -13,7 +13,7 @@ from fedpace.rollout.channels import is_promotion_manual
 from fedpace.rollout.counts import DeviceCounter
 from fedpace.rollout.failures import ALL_DEVICES
 from fedpace.rollout.membership import EVERY_DEVICE, compute_shares
-from fedpace.rollout.promotion import review_release
+from fedpace.rollout.promotion import count_failed_devices, review_release
 from fedpace.rollout.state import Release
 
 # A stage that has had no verdict for this long after its least duration is a problem.
@@ -67,7 +67,7 @@ def _describe_release(state: LedgerState, release: Release, now_seconds: float) 
         stage_time_seconds=release.stage_time_seconds,
         next_stage=release.trial.stage,
         report_count=release.trial.count_reports(),
-        failed_count=len(release.failed_keys),
+        failed_count=count_failed_devices(release),
         verdict=review.action,
         explanation=review.explanation,
     )

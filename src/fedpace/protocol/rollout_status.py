@@ -27,7 +27,7 @@ class ReleaseStatus(msgspec.Struct, frozen=True):
     stage_time_seconds: float
     next_stage: str  # Empty: stable.
     report_count: int
-    failed_count: int
+    failed_count: int  # From 1,000 on, an estimate.
     verdict: Literal["promote", "abort"] | None  # What the evidence calls for now.
     explanation: str
 

@@ -47,15 +47,16 @@ class FailureTally:
             return
         if version != self._release_version:
             self._release_version, self._failed_keys = version, set()
-        if len(self._failed_keys) < MAX_FAILED_COUNT:
-            self._failed_keys.add(device_key)
+        self._failed_keys.add(device_key)
+        if len(self._failed_keys) > 2 * MAX_FAILED_COUNT:
+            self._failed_keys = set(_select_lowest_keys(self._failed_keys))
 
     def take_record(self, node: str, incarnation: int, now_seconds: float) -> FailureRecord | None:
         if not (self._counts or self._failed_keys):
             return None
         self._record_count += 1
         counts = [(*key, count) for key, count in self._counts.items()]
-        canary = self._release_version, sorted(self._failed_keys)
+        canary = self._release_version, _select_lowest_keys(self._failed_keys)
         self._counts, self._failed_keys = Counter(), set()
         return FailureRecord(node, incarnation, now_seconds, self._record_count, counts, *canary)
 
@@ -75,8 +76,12 @@ def apply_failure_record(metadata: Metadata, record: FailureRecord) -> bool:
     discard_unused_labels(metadata)
     release = metadata.channels.release
     if release is not None and release.offer.version == record.release_version:
-        release.failed_keys = sorted({*release.failed_keys, *record.failed_keys})[:MAX_FAILED_COUNT]
+        release.failed_keys = _select_lowest_keys({*release.failed_keys, *record.failed_keys})
     return True
+
+
+def _select_lowest_keys(keys: set[int]) -> list[int]:
+    return sorted(keys)[:MAX_FAILED_COUNT]
 
 
 def discard_unused_labels(metadata: Metadata) -> None:

@@ -14,8 +14,8 @@ from fedpace.rollout import approvals, stage_trials
 from fedpace.rollout.channels import is_promotion_manual
 from fedpace.rollout.state import Release, StageTrial
 
-# A few devices fail with any model. The upper bound limits the state.
-_MIN_FAILED_COUNT, MAX_FAILED_COUNT = 3, 1000
+_MIN_FAILED_COUNT = 3  # A few devices fail with any model.
+MAX_FAILED_COUNT = 1000  # Of the stored keys, which are the lowest ones.
 
 
 class Review(NamedTuple):
@@ -25,11 +25,21 @@ class Review(NamedTuple):
     explanation: str
 
 
+def count_failed_devices(release: Release) -> int:
+    """From MAX_FAILED_COUNT on, it is an estimate with a standard error of 3%."""
+    if len(keys := release.failed_keys) < MAX_FAILED_COUNT:
+        return len(keys)
+    # A key is a uniform signed 64-bit hash, so the stored ones cover this share of all failures.
+    share = (keys[-1] + 2**63) / 2**64
+    return max(min(round((len(keys) - 1) / share), release.device_count), len(keys))
+
+
 def review_release(metadata: Metadata, release: Release, now_seconds: float) -> Review:
     settings, trial = metadata.settings.rollout, release.trial
     failed_limit = math.floor(settings.max_failure_share * release.device_count) + 1
-    if len(release.failed_keys) >= min(max(failed_limit, _MIN_FAILED_COUNT), MAX_FAILED_COUNT):
-        return Review("abort", f"{len(release.failed_keys):,} of its devices could not run it")
+    if (failed_count := count_failed_devices(release)) >= max(failed_limit, _MIN_FAILED_COUNT):
+        prefix = "about " * (len(release.failed_keys) == MAX_FAILED_COUNT)
+        return Review("abort", f"{prefix}{failed_count:,} of its devices could not run it")
     if approvals.lacks_hook_approval(metadata, release.offer):
         return Review("abort", "the evaluation hook in force has not accepted it")
     # The stage's own reports can stand in for the gate's.
