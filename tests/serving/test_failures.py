@@ -7,7 +7,7 @@ import pytest
 
 from fedpace.ledger.snapshot import encode_snapshot
 from fedpace.protocol.messages import FAILURE_HEADER
-from fedpace.serving.check_ins import build_refusal_record
+from fedpace.serving.check_ins import build_job_record, build_refusal_record, must_precede_update
 from fedpace.serving.failures import are_jobs_failing
 from tests.serving.test_probes import ProbedFleet
 from tests.support.core import MemoryCoordinator
@@ -32,7 +32,11 @@ _SILENT = pytest.mark.xfail(
         ("no_loss", 0.25, {"silent_share": 0.2}),
         ("no_loss", 0.25, {"silent_share": 0.2, "limit": 0.02, "seed": 12}),
         ("reported", 0.1, {}),
-        pytest.param("lost", 0.1, {"seed": 1}, marks=_SILENT),
+        ("lost", 0.25, {}),
+        ("lost", 0.25, {"random_share": 0.05}),
+        ("lost", 0.25, {"limit": 0.02, "seed": 13}),
+        ("lost", 0.1, {}),
+        pytest.param("lost", 0.1, {"seed": 11}, marks=_SILENT),
     ],
 )
 def test_probes_withhold_weights_that_fail_on_a_minority(outcome, harmed_share, options):
@@ -187,3 +191,29 @@ def test_failures_that_a_version_has_repaired_excuse_no_later_ones():
         return not index % 3 if version == 0 else version > 5 and not index % 4
 
     assert 0 < FlakyDriver(500, 0.0, has_failed).served_versions[-1] <= 5
+
+
+def test_lost_jobs_are_replayed_and_delay_no_check_in():
+    fleet = FailingFleet("lost", 0.25, limit=0.1, device_count=100)
+    fleet.run_until(900)
+    assert any(fleet.state.gate.failures["lost_probe"].latest_jobs)
+    state, _ = replay_log(fleet, fleet.log)
+    assert encode_snapshot(state)[0] == encode_snapshot(fleet.state)[0]
+    fleet = ProbedFleet()
+    while fleet.state.version < 3 or fleet.state.get_current_entry().probe:
+        fleet.train_version()
+    fleet.state.gate.tracked_jobs.clear()
+    record = build_job_record(fleet.state, "meter-0", "", set(), fleet.get_time())
+    assert not must_precede_update(fleet.state, record)
+
+
+def test_lost_jobs_that_begin_late_on_any_weights_hold_no_gains():
+    class UnreliableFleet(FailingFleet):
+        def upload_update(self, index, version, update, loss):
+            if version < 30 or self._generator.random() > 0.2:
+                super().upload_update(index, version, update, loss)
+
+    fleet = UnreliableFleet("lost", 0.0)
+    fleet.run_until(HOUR)
+    assert fleet.get_served_mean() > 0.9
+    assert not are_jobs_failing(fleet.state.gate)

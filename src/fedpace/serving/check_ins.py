@@ -9,7 +9,8 @@ from fedpace.ledger.state import LedgerState
 from fedpace.protocol.messages import Feature
 from fedpace.rollout.membership import can_validate_for_gate
 from fedpace.serving.census import panel
-from fedpace.serving.requests import find_probed_trial
+from fedpace.serving.lost_jobs import is_job_sampled
+from fedpace.serving.requests import find_probed_trial, has_new_profile
 from fedpace.serving.usage import is_within_cap
 
 # In a smaller panel, one device can decide when the fleet counts as known.
@@ -34,9 +35,11 @@ def build_job_record(
     state: LedgerState, device_id: str, cohort: str, features: Set[Feature], now_seconds: float
 ) -> JobRecord | None:
     """Return the record to log, if any, for a device that is told to train the current version."""
-    # Only a probe or a device of the census's sample has one, and in a large fleet few jobs do.
-    if state.get_current_entry().probe is None and not panel.is_key_sampled(
-        state.metadata.census, compute_device_key(device_id)[0]
+    # Only a probe, a sampled job or a sampled device has one, and in a large fleet few jobs do.
+    if not (
+        state.get_current_entry().probe is not None
+        or is_job_sampled(state.metadata.serving, device_id, state.version)
+        or panel.is_key_sampled(state.metadata.census, compute_device_key(device_id)[0])
     ):
         return None
     record = JobRecord(
@@ -60,8 +63,12 @@ def build_refusal_record(
 def must_precede_update(state: LedgerState, record: JobRecord) -> bool:
     """Return whether the gate needs `record` before the job's update.
 
-    Otherwise it only tells the census a device's cohort and traits, which may also follow.
+    A device's cohort and traits, and the start of a sampled job, may also follow.
     """
+    if is_job_sampled(state.metadata.serving, record.device_id, record.base_version) and not (
+        has_new_profile(state.metadata, record) or find_probed_trial(state, record)
+    ):
+        return False
     return (
         len(panel.get_rows(state.metadata.census)) < _MINIMUM_DEFERRING_PANEL_COUNT
         or state.metadata.serving.first_device_seconds is None

@@ -35,6 +35,7 @@ _BOUND_NORMAL_VALUE, _WORSE_NORMAL_VALUE = 2.0, 3.0
 _LOST_COUNT = 3  # Every fleet loses some jobs, so fewer are not suspicious.
 _WORSE_COUNT = 6  # By chance, so many are all in one of two arms in 1 of 64 trials.
 _BASELINE_COUNT, _SERVED_WINDOW_COUNT, _JOB_WINDOW_COUNT = 40, 1024, 256
+_LATEST_JOB_COUNT, _RISE_NORMAL_VALUE = 64, 2.3  # Of `FailureHistory.latest_jobs`.
 _SMALL_FLEET_COUNT = 64
 _MAX_REFUSAL_COUNT = 64  # In that window. Further ones are not logged, which bounds the records.
 
@@ -60,6 +61,9 @@ class FailureCount(NamedTuple):
     def limit_total(self, max_count: float) -> "FailureCount":
         scale = max_count / max(self.total_count, max_count)
         return FailureCount(scale * self.failed_count, scale * self.total_count)
+
+
+_NO_JOBS = FailureCount(0, 0)
 
 
 class FailureTest(NamedTuple):
@@ -104,9 +108,7 @@ def compare_failures(
     if served.share > _MAX_SERVED_SHARE:
         return FailureTest(served, candidate)
     if kind == FailureKind.LOST_PROBE:
-        has_surplus = candidate.failed_count >= _LOST_COUNT and _is_share_higher(
-            candidate, served, _LOST_NORMAL_VALUE
-        )
+        has_surplus = _has_lost_surplus(history, served, candidate)
     else:
         deviation = math.sqrt(candidate.total_count * usual_share * (1 - usual_share))
         surplus = candidate.failed_count - usual_share * candidate.total_count
@@ -142,6 +144,13 @@ def record_tests(
         history, served = gate.failures.setdefault(kind, FailureHistory()), test.served
         if is_accepted:  # Failures that the candidate has repaired must not excuse later ones.
             served = _pool_counts(served, test.candidate)
+        latest = count_true(history.latest_jobs)
+        if (
+            _has_lost_share_risen(history)
+            and test.served.failed_count >= _LOST_COUNT
+            and not _is_share_higher(latest, test.served, _FIRST_NORMAL_VALUE)
+        ):
+            history.jobs = latest[:]  # The served weights lose as many, so the network has changed.
         history.served = served.limit_total(_SERVED_WINDOW_COUNT)[:]
         # A small fleet needs several trials to rule out a surplus.
         least_ratio = _ACCEPTED_RATIO if is_decisive and test.is_undecided else 1.0
@@ -163,6 +172,14 @@ def record_unusable_reports(gate: ServingGate, trial: Comparison) -> None:
     jobs = FailureCount(*history.jobs)
     margin = _BOUND_NORMAL_VALUE * math.sqrt(jobs.variance)
     history.lowest_share = min(history.lowest_share, jobs.share + margin)
+
+
+def record_tracked_job(gate: ServingGate, *, is_lost: bool) -> None:
+    """A suspicious share must not become the usual one, unless the served weights show it too."""
+    history = gate.failures.setdefault(FailureKind.LOST_PROBE, FailureHistory())
+    if len(history.latest_jobs) >= _LATEST_JOB_COUNT and not _has_lost_share_risen(history):
+        record_jobs(gate, FailureKind.LOST_PROBE, count_true(history.latest_jobs[:1]))
+    history.latest_jobs = [*history.latest_jobs[1 - _LATEST_JOB_COUNT :], is_lost]
 
 
 def record_broken_device(gate: ServingGate, device_id: str, version: int) -> None:
@@ -194,9 +211,36 @@ def _is_suspect(kind: FailureKind, history: FailureHistory, served: FailureCount
         return history.ratio != 1
     if kind == FailureKind.FAILED_PROBE and jobs.failed_count >= _MAX_REFUSAL_COUNT / 2:
         return True  # The count may omit refusals.
+    if kind == FailureKind.LOST_PROBE:
+        return history.ratio != 1 or _has_lost_share_risen(history)
     # An exponential mean over n values has the variance of a plain mean of 2 n.
     error = math.sqrt(jobs.variance / 2 + served.variance)
     return history.ratio != 1 or jobs.share - served.share > _BOUND_NORMAL_VALUE * error
+
+
+def _has_lost_surplus(
+    history: FailureHistory, served: FailureCount, candidate: FailureCount
+) -> bool:
+    counts = [candidate]
+    if not history.served[1]:  # The ordinary jobs may have failed from the start.
+        counts.append(candidate.add_count(count_true(history.latest_jobs)))
+    return (candidate.failed_count > 0 and _has_lost_share_risen(history, candidate)) or any(
+        count.failed_count >= _LOST_COUNT and _is_share_higher(count, served, _LOST_NORMAL_VALUE)
+        for count in counts
+    )
+
+
+def _has_lost_share_risen(history: FailureHistory, probes: FailureCount = _NO_JOBS) -> bool:
+    """Slow jobs count as lost until the census knows their delay, so only a rise is suspicious."""
+    flags = history.latest_jobs
+    for length in (_LATEST_JOB_COUNT // 2, _LATEST_JOB_COUNT):
+        latest = count_true(flags[-length:]).add_count(probes)
+        earlier = FailureCount(*history.jobs).add_count(count_true(flags[:-length]))
+        if latest.failed_count >= _LOST_COUNT and _is_share_higher(
+            latest, earlier, _RISE_NORMAL_VALUE
+        ):
+            return True
+    return False
 
 
 def _has_share_grown(history: FailureHistory) -> bool:

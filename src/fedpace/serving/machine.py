@@ -19,7 +19,16 @@ from fedpace.ledger.rows import Rows
 from fedpace.ledger.settings import Settings
 from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.ledger.updates import RESOLUTION_DTYPE, Outcome, get_role_norms
-from fedpace.serving import budget, failures, groups, loss_review, requests, trials, usage
+from fedpace.serving import (
+    budget,
+    failures,
+    groups,
+    loss_review,
+    lost_jobs,
+    requests,
+    trials,
+    usage,
+)
 from fedpace.serving.census import panel
 from fedpace.serving.estimates import limit_loss
 from fedpace.serving.formats import is_format_4
@@ -61,6 +70,8 @@ def apply_publication(state: LedgerState, record: PublicationRecord, rows: Rows)
         gate.device_count = len(state.devices)
         _record_new_device(metadata)
     _record_updates(state, record, rows)
+    if not is_format_4(metadata):
+        lost_jobs.review_jobs(state, len(rows), can_probe=requests.can_probe(metadata))
     _count_silence(metadata)
     if gate.should_restore:
         budget.delay_probes(gate)
@@ -179,6 +190,8 @@ def apply_job(state: LedgerState, record: JobRecord) -> bool:
         trial.invitations[get_probe_key(record.base_version, record.device_id)] = invitation
         trial.arm_counts[probe.arm] += 1
         budget.charge_updates(gate, 0, 1)
+    elif lost_jobs.should_track_job(state, record):
+        gate.tracked_jobs[record.device_id] = record.time_seconds, record.base_version
     return True
 
 
@@ -194,6 +207,7 @@ def _record_refusal(state: LedgerState, record: JobRecord) -> None:
         ):
             failures.record_broken_device(gate, record.device_id, invitation.version)
     else:
+        state.metadata.serving.tracked_jobs.pop(record.device_id, None)
         count = failures.FailureCount(1, 1)
         failures.record_jobs(state.metadata.serving, FailureKind.FAILED_PROBE, count)
 

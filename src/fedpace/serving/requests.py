@@ -11,7 +11,7 @@ from fedpace.ledger.devices import compute_device_key
 from fedpace.ledger.records import Evidence, JobRecord
 from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.policy.registry import DEFAULT_NAMES
-from fedpace.serving import failures, groups
+from fedpace.serving import failures, groups, lost_jobs
 from fedpace.serving.census import coverage, panel
 from fedpace.serving.census.state import Trait
 from fedpace.serving.departures import has_check_in_drop, list_label_groups
@@ -202,9 +202,16 @@ def should_log_job(state: LedgerState, record: JobRecord) -> bool:
     metadata = state.metadata
     if record.is_refused:
         return _should_log_refusal(state, record)
-    return find_probed_trial(state, record) is not None or (
-        is_gating(metadata)
-        and _needs_profile(metadata, record.device_id, record.cohort, record.can_validate)
+    return (
+        find_probed_trial(state, record) is not None
+        or lost_jobs.should_track_job(state, record)
+        or has_new_profile(metadata, record)
+    )
+
+
+def has_new_profile(metadata: Metadata, record: JobRecord) -> bool:
+    return is_gating(metadata) and _needs_profile(
+        metadata, record.device_id, record.cohort, record.can_validate
     )
 
 

@@ -224,6 +224,7 @@ class FailureHistory(StoredState):
     jobs: tuple[float, float] = (0.0, 0.0)  # The same counts of the latest ordinary jobs.
     # Of validations, `jobs` counts those that fail for both models. This bounds its lowest share.
     lowest_share: float = 1.0
+    latest_jobs: list[bool] = []  # Whether each was lost. `jobs` then counts the earlier ones.
 
 
 class ClaimedGain(NamedTuple):
@@ -284,6 +285,9 @@ class ServingGate(GateBase):
     failures: dict[FailureKind, FailureHistory] = {}
     # By device_id: the version on which it failed with the served weights, until it uploads again.
     broken_devices: dict[str, int] = {}
+    # For `lost_jobs.py`: the start and the version by device_id, and the share of jobs to sample.
+    tracked_jobs: dict[str, tuple[float, int]] = {}
+    tracked_share: float = 0.0
     loss_level: LossLevel = msgspec.field(default_factory=LossLevel)
     median_ratio: float = 1.0  # The rise of the median device's loss that acceptances have caused.
     groups: dict[str, GroupHistory] = {}

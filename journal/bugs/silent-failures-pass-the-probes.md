@@ -1,0 +1,27 @@
+# Probes served a candidate on which a quarter of the fleet failed silently
+
+**Found by** an independent tester (a model), checking [the test of failures](failures-pass-the-gate.md). **Fixed for a quarter, reduced for a tenth.**
+
+**How it showed.** On the trained weights, a quarter of the devices neither uploaded nor reported `diverged`. The gate served those weights in 5 of 6 runs.
+
+**Cause.** A trial ends before its unanswered probes are overdue, and an arm of ten has only two or three such devices. Other failures also show in the ordinary jobs, but no record had the start of an ordinary job. The reported losses could therefore serve such weights too.
+
+**Fix** (format 5). While probes decide, nodes log the start of about 16 ordinary jobs per version, with at most 256 open. A job is lost if its device has uploaded nothing after twice the fleet's 95th percentile of delays. A rise among the latest 32 or 64 makes the [likelihood ratio](../failure-shares.md) apply, and stops the losses from serving. The new share becomes the usual one once the served weights lose as many jobs.
+
+| Silent devices, with `FailingFleet` | Runs of 12 that served the weights |
+|---|---|
+| A quarter of 300 | 0 |
+| The same with 5% of random lost jobs; from the first step; near the optimum; of 60 devices | 0 each |
+| A tenth of 300 | **3** |
+
+**Failed attempts.**
+
+- Comparing a mean over 256 jobs with its lowest earlier bound missed a tenth in 7 of 8 runs, since the earlier jobs diluted the mean.
+- Adopting a new usual share only after a decided trial left a fleet suspect for an hour, once it lost a fifth of its jobs on any weights.
+- Rejected by argument: a timeout from each device's own delay. Upload delays vary per job, so the share would rise as devices become known.
+
+**Limit.** The evidence takes two of the slow devices' round trips, and about 50 jobs. A slow growth of the share is not suspicious.
+
+**Cost.** At most 256 records per 30 s, which no check-in waits for. Healthy fleets reached their target after 16 to 22 minutes, with 5% of lost jobs after 18 to 30, and with 20% after 20 to 38. One that began to lose 20% during training took 55.
+
+**Tests.** `test_probes_withhold_weights_that_fail_on_a_minority`, with an expected failure for a tenth.
