@@ -43,6 +43,10 @@ def run_voter(
         member.SnapshotGuard.enable = lambda *_: None
     if "TEST_NO_CERTIFICATE" in environment:  # As in the reports of release 0.3.0.
         member.LocalMember.read_certificate = lambda _: b""
+        member.LocalMember.get_temporary_certificate = lambda _: b""
+    if "TEST_NO_ISOLATION" in environment:  # As a second member of release 0.3.0.
+        member.LocalMember.get_temporary_certificate = lambda _: b""
+        member.LocalMember.isolate_with_partner = AsyncMock()
     if "TEST_FULL_DISK" in environment:
         usage = shutil.disk_usage(directory)._replace(free=0)
         shutil.disk_usage = lambda _: usage

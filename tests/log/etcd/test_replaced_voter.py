@@ -6,8 +6,8 @@ import signal
 
 import pytest
 
-from fedpace.log.etcd import membership
-from fedpace.log.etcd.gateway import Gateway, get_peer_url
+from fedpace.log.etcd.gate_client import GateClient
+from fedpace.log.etcd.gateway import get_peer_url
 from fedpace.log.etcd.log import EtcdLog
 from tests.support.etcd_cluster import EtcdCluster, create_voter
 from tests.support.waiting import poll_until
@@ -30,14 +30,28 @@ async def test_old_machine_forms_no_quorum_with_an_old_disk(cluster: EtcdCluster
     await check_no_second_quorum(cluster, _OBSERVATION_SECONDS)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the cold start is not isolated")
+async def test_old_machine_forms_no_quorum_with_a_copied_certificate(cluster: EtcdCluster):
+    """The first member's machine shares its certificate with the old one."""
+    cluster._node_tls["node1"] = cluster._node_tls["node3"]
+    await check_no_second_quorum(cluster, _OBSERVATION_SECONDS)
+
+
 async def test_old_machine_forms_no_quorum_beside_a_voter_of_release_0_3_0(cluster: EtcdCluster):
-    await check_no_second_quorum(cluster, 60, TEST_NO_CERTIFICATE="1")
+    await check_no_second_quorum(cluster, _OBSERVATION_SECONDS, first_flag="TEST_NO_CERTIFICATE")
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that release accepts any member")
+async def test_old_machine_forms_no_quorum_with_an_old_disk_of_release_0_3_0(cluster: EtcdCluster):
+    await check_no_second_quorum(cluster, 60, second_flag="TEST_NO_ISOLATION")
 
 
 async def check_no_second_quorum(
-    cluster: EtcdCluster, observation_seconds: float, **first_member_environment: str
+    cluster: EtcdCluster,
+    observation_seconds: float,
+    first_flag: str = "TEST_DEFAULT",
+    second_flag: str = "TEST_DEFAULT",
 ) -> None:
+    """Each flag is an environment variable of that member of the cold start."""
     old_voter = cluster.voters["node3"]
     cluster.save_running_disk("node2")
     # The pause stands for a partition. The records exceed the sockets' buffers, so that the old
@@ -50,17 +64,17 @@ async def check_no_second_quorum(
     # The cold start chooses node1 and the old disk of node2. Then node1 crashes.
     cluster.kill_nodes("node1", "node2")
     cluster.restore_disk("node2")
-    cluster.start_nodes("node2", "node3")
-    await cluster.crash_at_failpoint("node1", "gate.after_second_start", **first_member_environment)
+    cluster.start_nodes("node2", **{second_flag: "1"})
+    cluster.start_nodes("node3")
+    await cluster.crash_at_failpoint("node1", "gate.after_second_start", **{first_flag: "1"})
 
     async def has_old_member() -> bool:
-        members = await membership.list_members(gateway, cluster.voters["node2"])
+        members = await client.list_members("node2")
         return any(str(get_peer_url(old_voter)) in member.peer_urls for member in members)
 
     async with contextlib.AsyncExitStack() as stack:
-        # An isolated member accepts the certificate of its own node.
-        gateway = Gateway(cluster._node_tls["node2"])
-        stack.push_async_callback(gateway.close)
+        # An isolated member accepts its own supervisor.
+        client = GateClient("client", [cluster.voters["node2"]], cluster._peer_client, {})
         stale_log = EtcdLog([old_voter], "client", cluster.tls)
         stack.push_async_callback(stale_log.close)
         await poll_until(has_old_member)

@@ -14,7 +14,7 @@ from fedpace.log.etcd.member import LocalMember
 async def test_only_new_bytes_and_new_entries_are_progress(tmp_path, monkeypatch):
     directory = MemberDirectory(tmp_path)
     directory.snapshot_directory.mkdir(parents=True)
-    member = LocalMember(directory, Mock(), Mock(), Mock())
+    member = LocalMember(directory, Mock(host="localhost"), Mock(), Mock())
     member.process = Mock(run_until_exit=lambda step: step)
     # The applied index and the received bytes. The transfer stalls, and then starts over.
     positions = iter([(0, 10), (0, 20), (0, 20), (0, 5), (0, 20), (0, 30), (7, 0), (7, 0), (9, 0)])

@@ -25,16 +25,29 @@ class ColdMember:
         self.fingerprint: Fingerprint | None = None
         self.attempt_id = ""
 
+    async def add_partner_certificate(self, command: StartCommand) -> None:
+        """Release 0.3.0 reports no certificate, and as the coordinator it passes on none."""
+        if command.is_first or command.is_bootstrap or command.partner_certificate:
+            return
+        voters = self._client.voters
+        for name, status in (await self._client.read_statuses()).items():
+            if (status.phase, status.attempt_id) == ("starting", command.attempt_id):
+                partner = voters[name]
+                command.partner_certificate = await self._member.fetch_certificate(partner)
+                return
+        raise UnavailableError("the first member of the cold start does not answer, or has stopped")
+
     async def start(self, command: StartCommand) -> None:
         """Start as the coordinator commands, and wait for a quorum."""
         member, self.attempt_id = self._member, command.attempt_id
         await run_to_completion(member.directory.release_reserve_if_needed)
         if command.initial_cluster is None:
             await run_to_completion(member.directory.rewrite_latest_files)
-        is_bootstrap = command.initial_cluster is not None and bool(command.initial_cluster.token)
-        if not is_bootstrap:
+        if not command.is_bootstrap:
             member.make_private()
-        if command.partner_certificate:
+        if command.temporary_certificates:
+            await member.isolate_with_roster(command.temporary_certificates)
+        elif command.partner_certificate:
             await member.isolate_with_partner(command.partner_certificate)
         if command.initial_cluster is not None:
             await member.start_empty(command.initial_cluster)
@@ -46,7 +59,7 @@ class ColdMember:
             member.has_replayed_log = True
         else:
             member.start_process()
-        if not is_bootstrap:
+        if not command.is_bootstrap:
             # Each of the next two steps commits a barrier. The second barrier's fsync stores a
             # commit index behind the first member's whole log, so the restart, which ends the
             # isolation, cannot return to an earlier membership.

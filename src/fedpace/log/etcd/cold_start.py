@@ -7,8 +7,8 @@
    member is preferred below, and only its database may be copied to another.
 4. One member gets the entries of any newer log, starts alone, and tells which members are voters.
    If the only other voter has a full disk, the former voter first returns to the roster.
-5. One other starts, and accepts only the first as a peer: with an old or empty disk, it could elect
-   a removed member that still runs. The first has applied every removal, so it needs no isolation.
+5. One other starts, and accepts only the first as a peer (`isolation.py`): with an old or empty
+   disk, it could elect a removed member that still runs. The first has applied every removal.
    No client can reach either until they have compared their data. If it differs, both stop.
 6. Both restart with their client ports. A third rejoins by itself once these two have a quorum.
 
@@ -146,7 +146,7 @@ class ColdStartCoordinator:
                 await self._store_roster(state, voting_names, second_name, reports)
             new_voter = self._client.voters[second_name]
             await log_transfer.add_voter(self._client, first_name, members, new_voter, reports)
-            members = await self._start_alone(first_name, reports[first_name], attempt_id)
+            members = await self._start_alone(first_name, reports, attempt_id)
         initial_cluster = None if keeps_data else InitialCluster(map_peer_urls(members, voters))
         command = StartCommand(
             reports[second_name].nonce,
@@ -154,6 +154,7 @@ class ColdStartCoordinator:
             attempt_id=attempt_id,
             partner_certificate=reports[first_name].certificate,
             roster=self._rosters.newest,
+            temporary_certificates=_list_temporary_certificates(reports),
         )
         await self._client.start_member(second_name, command)
         reach_failpoint("gate.after_second_start")
@@ -271,7 +272,7 @@ class ColdStartCoordinator:
             if missing_entries := recovery_plan.describe_missing_entries(name, reports):
                 evidence = missing_entries
                 continue
-            members = await self._start_alone(name, reports[name], attempt_id)
+            members = await self._start_alone(name, reports, attempt_id)
             if recovery_plan.is_voting_member(reports[name].wal, members):
                 return name, members
             # Before a learner's promotion, every commit needed both of the other members.
@@ -279,11 +280,16 @@ class ColdStartCoordinator:
         raise recovery_plan.DataLossError(evidence)
 
     async def _start_alone(
-        self, name: str, report: StopReport, attempt_id: str
+        self, name: str, reports: Mapping[str, StopReport], attempt_id: str
     ) -> list[EtcdMember]:
         """Return the member list after the whole log."""
-        roster = self._rosters.newest
-        command = StartCommand(report.nonce, is_first=True, attempt_id=attempt_id, roster=roster)
+        command = StartCommand(
+            reports[name].nonce,
+            is_first=True,
+            attempt_id=attempt_id,
+            roster=self._rosters.newest,
+            temporary_certificates=_list_temporary_certificates(reports),
+        )
         await self._client.start_member(name, command)
         while not (await self._read_started_status(name)).has_replayed_log:
             await asyncio.sleep(POLL_SECONDS / 2)
@@ -300,3 +306,8 @@ class ColdStartCoordinator:
         if status.phase not in ("starting", "running"):
             raise UnavailableError(f"etcd on node={name} did not start: {status.member_reason}")
         return status
+
+
+def _list_temporary_certificates(reports: Mapping[str, StopReport]) -> list[bytes]:
+    certificates = [report.temporary_certificate for report in reports.values()]
+    return certificates if all(certificates) else []

@@ -36,6 +36,7 @@ class MemberDirectory:
         self.copy_root = self.root / "copy"
         # The certificates that an isolated member accepts. Each isolated start rewrites the file.
         self.trusted_peers_path = self.root / "trusted-peers.pem"
+        self.isolation_directory = self.root / "isolation"  # The same, with a temporary identity.
         self.roster_path = self.root / "roster"
         # An operator's list of the nodes that the next cold start need not hear from.
         self.lost_nodes_path = self.root / "lost-nodes"

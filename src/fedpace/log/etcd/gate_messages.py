@@ -99,6 +99,8 @@ class StopReport(msgspec.Struct):
     certificate: bytes = b""
     # With `is_verified`: the state after the whole log, which etcd serves only with a quorum.
     voter_state: VoterState | None = None
+    # The one that it can present instead, until its node restarts. Releases before 0.5 send none.
+    temporary_certificate: bytes = b""
 
 
 class Command(msgspec.Struct):
@@ -129,3 +131,9 @@ class StartCommand(Command):
     partner_certificate: bytes = b""
     # The roster of this cold start, by which the member finds its partner.
     roster: Roster | None = None
+    # Those of the whole roster, or none. They replace `partner_certificate`, on both members.
+    temporary_certificates: list[bytes] = []
+
+    @property
+    def is_bootstrap(self) -> bool:
+        return self.initial_cluster is not None and bool(self.initial_cluster.token)

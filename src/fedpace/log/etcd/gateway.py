@@ -123,6 +123,8 @@ class Gateway:
         # Whether `keyspace` refuses a member that has a revision of a foreign or damaged key.
         self.verifies_numbering = verifies_numbering
         self._context = ReloadingContext(tls, lambda: tls.create_context(ssl.Purpose.SERVER_AUTH))
+        # By host and port, for a member that uses other certificates than the node's.
+        self.contexts_by_authority: dict[str, ssl.SSLContext] = {}
         self._session: aiohttp.ClientSession | None = None
         self._pooled_request_counts: Counter[str] = Counter()
 
@@ -145,12 +147,13 @@ class Gateway:
     ) -> bytes:
         is_pooled = self._pooled_request_counts[url.authority] < _MAX_POOLED_COUNT
         self._pooled_request_counts[url.authority] += is_pooled
+        context = self.contexts_by_authority.get(url.authority) or self._context.get_current()
         headers = None if is_pooled else {"Connection": "close"}
         try:
             async with (
                 asyncio.timeout(timeout_seconds),
                 self._get_session().request(
-                    http_method, url, data=body, headers=headers, ssl=self._context.get_current()
+                    http_method, url, data=body, headers=headers, ssl=context
                 ) as response,
             ):
                 data = await response.read()

@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import ssl
 from collections.abc import Awaitable, Callable, Iterator, Sequence
 from functools import partial
 
@@ -9,7 +10,7 @@ from yarl import URL
 
 from fedpace.errors import CorruptionError, InvariantError, UnavailableError
 from fedpace.ledger.records import Member
-from fedpace.log.etcd import anchors, keyspace, membership, verification
+from fedpace.log.etcd import anchors, isolation, keyspace, membership, verification
 from fedpace.log.etcd.directory import MemberDirectory
 from fedpace.log.etcd.gateway import Gateway, NoSpaceError, get_client_url, get_peer_url
 from fedpace.log.etcd.private_copy import verify_stopped_member
@@ -50,7 +51,8 @@ class LocalMember:
         self._verified_inode: int | None = None
         # The snapshots that the process had received before its unfinished defragmentation.
         self._earlier_snapshot_count: int | None = None
-        self._is_isolated = False
+        self._identity = isolation.TemporaryIdentity(voter)
+        self._isolation_flags: dict[str, object] = {}
         self._guard = SnapshotGuard(directory.snapshot_directory)
         self._tls = tls
         self._gateway = gateway
@@ -74,6 +76,26 @@ class LocalMember:
     def read_certificate(self) -> bytes:
         return self._tls.certificate_path.read_bytes()
 
+    def get_temporary_certificate(self) -> bytes:
+        return self._identity.certificate
+
+    async def isolate_with_roster(self, temporary_certificates: list[bytes]) -> None:
+        """Let the next process present its temporary certificate, and accept only these."""
+        directory = self.directory.isolation_directory
+        files = await run_to_completion(
+            partial(self._identity.write_files, directory, temporary_certificates)
+        )
+        context = files.create_context(ssl.Purpose.SERVER_AUTH)
+        self._gateway.contexts_by_authority[get_peer_url(self.voter).authority] = context
+        self._isolation_flags = {
+            "peer-trusted-ca-file": files.authority_path,
+            "peer-cert-file": files.certificate_path,
+            "peer-key-file": files.key_path,
+        }
+
+    async def fetch_certificate(self, partner: Member) -> bytes:
+        return await isolation.fetch_certificate(partner, self._tls)
+
     async def isolate_with_partner(self, partner_certificate: bytes) -> None:
         """Let the next process connect only to the member that has `partner_certificate`.
 
@@ -82,16 +104,14 @@ class LocalMember:
         await run_to_completion(
             lambda: self.directory.write_trusted_peers(self.read_certificate(), partner_certificate)
         )
-        self._is_isolated = True
+        self._isolation_flags = {"peer-trusted-ca-file": self.directory.trusted_peers_path}
 
     def start_process(self, initial_cluster: InitialCluster | None = None) -> None:
         self.is_verified = self._verified_inode = self._earlier_snapshot_count = None
         self._highest_position = (0, 0)
-        flags: dict[str, object] = {}
+        flags = dict(self._isolation_flags)
         if self.is_private:
             flags["listen-client-urls"] = get_client_url(self.client_voter)
-        if self._is_isolated:
-            flags["peer-trusted-ca-file"] = self.directory.trusted_peers_path
         initial_cluster = initial_cluster or InitialCluster({})
         command = build_command(
             self.directory, self.voter, self.listen_address, self._tls, initial_cluster, **flags
@@ -118,7 +138,8 @@ class LocalMember:
             self._crash_count += self.process.has_data_failure()
             self.process = None
         self._guard.disable()
-        self.client_voter, self._is_isolated = self.voter, False
+        self.client_voter, self._isolation_flags = self.voter, {}
+        self._gateway.contexts_by_authority.pop(get_peer_url(self.voter).authority, None)
 
     async def delete_refused_snapshots(self) -> bool:
         """Return whether there were any, which means that the guard has stopped the member."""

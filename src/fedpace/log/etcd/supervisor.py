@@ -508,6 +508,7 @@ class EtcdSupervisor:
         command = msgspec.msgpack.decode(body, type=StartCommand)
         async with self._lock_stopped_member(command):
             self.rosters.adopt_roster(command.roster)
+            await self._cold_member.add_partner_certificate(command)
             start = partial(self._cold_member.start, command)
             self._start_activity("starting", partial(self._run_member, start))
         return msgspec.msgpack.encode(self.get_status())
@@ -574,4 +575,5 @@ class EtcdSupervisor:
             directory.unchecked_path.exists(),
             self._member.read_certificate(),
             self._member.verified_state if self._member.is_verified else None,
+            self._member.get_temporary_certificate(),
         )
