@@ -6,7 +6,7 @@ import pytest
 
 from fedpace.deployment.launcher import LocalCluster
 from fedpace.deployment.layout import Layout
-from fedpace.errors import InputError
+from fedpace.errors import InputError, UnavailableError
 from fedpace.ledger.records import DomainLossRecord
 from tests.support.installations import run_fedpace, send_request
 from tests.support.processes import list_children
@@ -99,6 +99,20 @@ def test_lost_site_refuses_uploads_until_it_is_declared_lost_and_then_returns(st
     events = run_fedpace("events", directory).stdout
     assert "b was declared lost" in events
     assert "b is back" in events
+
+
+def test_command_is_not_confirmed_while_only_one_of_two_sites_has_it(start_cluster, monkeypatch):
+    cluster = start_cluster(node_count=3, failure_domains=list("aab"), settings=SETTINGS)
+    RawDevice(cluster.connection).submit_update(create_payload())
+    cluster.kill_node("node3")
+    monkeypatch.setattr("fedpace.client.admin._DEADLINE_SECONDS", 8.0)
+    for _ in range(2):  # The second command changes nothing.
+        with pytest.raises(UnavailableError, match="would be lost with one failure domain"):
+            call_admin(cluster.connection, lambda client: client.set_paused(True))
+        assert get_metadata(cluster).is_paused
+    run_fedpace("node", "replace", cluster.directory, "node3", "--yes")
+    run_fedpace("domain", "declare-lost", cluster.directory, "b", "--yes")
+    run_fedpace("resume", cluster.directory)
 
 
 def test_acknowledged_updates_survive_the_site_with_two_voters(start_cluster, tmp_path):

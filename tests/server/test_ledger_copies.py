@@ -9,9 +9,9 @@ import pytest
 
 from fedpace.errors import UnavailableError
 from fedpace.extents.placement import Placement
-from fedpace.ledger.records import Member, PauseRecord
+from fedpace.ledger.records import Member
 from fedpace.log.etcd.log import EtcdLog
-from fedpace.server.audit import AuditLog
+from fedpace.server.api.admin import run_command
 from fedpace.server.replica.replica import Replica
 
 
@@ -55,14 +55,6 @@ async def test_three_domains_with_fixed_voters_wait_only_while_it_works(is_silen
         await replica.confirm_applied_records()
 
 
-async def test_command_waits_for_the_second_domain_but_succeeds_without_it():
-    async with open_replica("aabb", format_version=3) as replica:
-        replica.commit_record = AsyncMock(return_value=True)
-        replica.log.wait_for_voter.side_effect = UnavailableError("it is down")
-        assert await AuditLog(replica).commit_change("admin", PauseRecord(0, True))
-        assert replica.log.wait_for_voter.await_count == 1
-
-
 @pytest.mark.xfail(strict=True, raises=UnavailableError, reason="only a voter stores the ledger")
 async def test_receipt_needs_no_voter_while_its_domain_has_another_node():
     """Until n3 has the vote of n2, which takes about 10 s if n2 is silent."""
@@ -71,11 +63,13 @@ async def test_receipt_needs_no_voter_while_its_domain_has_another_node():
         await replica.confirm_applied_records()
 
 
-@pytest.mark.timeout(60)
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a revocation must work in an outage")
-async def test_command_is_not_confirmed_from_one_of_two_domains():
+async def test_command_is_committed_but_not_confirmed_in_one_of_two_domains():
     async with open_replica("aabb", format_version=3) as replica:
-        replica.commit_record = AsyncMock(return_value=True)
+        services, commit_record = SimpleNamespace(replica=replica), AsyncMock(return_value=True)
         replica.log.wait_for_voter.side_effect = UnavailableError("it is down")
-        with contextlib.suppress(UnavailableError):
-            assert not await AuditLog(replica).commit_change("admin", PauseRecord(0, True))
+        with pytest.raises(UnavailableError, match=r"declare-lost.*n2 did not confirm"):
+            await run_command(services, Mock(), None, commit_record)
+        assert commit_record.await_count == 1
+        assert await run_command(services, Mock(), None, commit_record, is_repair=True)
+        replica.log.wait_for_voter.side_effect = None
+        assert await run_command(services, Mock(), None, commit_record)

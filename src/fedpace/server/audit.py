@@ -35,10 +35,7 @@ class AuditLog:
             attribution = self._attribute_action(actor, *_describe_change(metadata, record))
         # This also discards an attribution that the request's body had.
         record = msgspec.structs.replace(record, attribution=attribution)
-        is_valid = await self._replica.commit_record(record)
-        # A command must also work while the second failure domain is down.
-        await self._replica.ledger_copies.try_confirming_sequence(self._replica.state.sequence)
-        return is_valid
+        return await self._replica.commit_record(record)
 
     async def log_lookup(self, actor: str, device_id: str) -> None:
         if not self._is_recent(key := (actor, "lookup", device_id)):

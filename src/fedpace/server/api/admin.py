@@ -16,7 +16,12 @@ from fedpace.ledger.settings import Settings
 from fedpace.log.ledger_log import MAX_RECORD_BYTES
 from fedpace.policy.interface import Pace
 from fedpace.policy.resumption import is_resumable_change
-from fedpace.protocol.admin_messages import ActionReport, HistoryPurpose
+from fedpace.protocol.admin_messages import (
+    REPAIR_QUERY,
+    UNCONFIRMED_COMMAND_MESSAGE,
+    ActionReport,
+    HistoryPurpose,
+)
 from fedpace.protocol.reasons import RefusedError
 from fedpace.protocol.tokens import Role
 from fedpace.rollout.labels import validate_label_record
@@ -61,6 +66,8 @@ _CONTROL_RECORD_TYPE: Any = (
     | records.CredentialsRecord
     | records.LabelRecord
 )
+# A recovery takes its nodes from the operator, so it needs none of these.
+_REPAIR_RECORD_TYPES = records.MemberRecord, records.AbsenceRecord, records.DomainLossRecord
 # An export or a verification must leave threads and disk time for the devices.
 _MAX_CONCURRENT_READS = 3
 # A read from other nodes yields to other traffic for this long, well within the client's timeout.
@@ -87,11 +94,34 @@ async def run_command(
     commit_record: Callable[[], Awaitable[bool]],
     *,
     is_routine: bool = False,
+    is_repair: bool = False,
 ) -> bool:
     """Return whether `command` took effect, through `commit_record` or an earlier attempt.
 
-    A routine one waits for a late step, and is refused if its token was revoked meanwhile.
+    A routine one waits for a late step, and is refused if its token was revoked meanwhile. Only a
+    repair is answered while the ledger is in one failure domain, since it may have to end that.
     """
+    is_valid = await _apply_command(services, request, command, commit_record, is_routine)
+    if not is_repair:
+        await _confirm_command(services)
+    return is_valid
+
+
+async def _confirm_command(services: Services) -> None:
+    """The record is committed first, so that a revocation or a pause works in an outage too."""
+    try:
+        await services.replica.confirm_applied_records()
+    except UnavailableError as error:
+        raise UnavailableError(f"{UNCONFIRMED_COMMAND_MESSAGE} ({error})") from error
+
+
+async def _apply_command(
+    services: Services,
+    request: Request,
+    command: Command | None,
+    commit_record: Callable[[], Awaitable[bool]],
+    is_routine: bool,
+) -> bool:
     if command is None:
         return await commit_record()
     if is_routine and command.is_current(services) and await wait_for_late_step(services.replica):
@@ -137,6 +167,7 @@ class AdminApi:
         except RefusedError:
             if not await is_logged_self_revocation(self._services, request):
                 raise
+            await _confirm_command(self._services)
             return build_json_response({"is_valid": True})
         record = await request.read_json(_CONTROL_RECORD_TYPE, MAX_RECORD_BYTES)
         command = build_record_command(actor, record, self._replica.state.format_version)
@@ -146,6 +177,8 @@ class AdminApi:
             command,
             lambda: self._validate_and_commit(actor, record),
             is_routine=is_routine_change(self._replica.state, record),
+            is_repair=isinstance(record, _REPAIR_RECORD_TYPES)
+            or request.query_string == REPAIR_QUERY,
         )
         return build_json_response({"is_valid": is_valid})
 
