@@ -2,10 +2,14 @@
 
 A lead of an independent tester (a model), from reading.
 
-A receipt waits until the voter of the second domain has the record. A command did not, so a confirmed rollback or pause could be missing after a recovery from that domain, although every node had worked.
+**How it showed.** A receipt waits until the voter of the second domain has the record. A command did not, so a confirmed rollback or pause could be missing after a recovery from that domain.
 
-A command now waits for that voter for up to 1 s. It does not fail without it, since an operator must be able to roll back, revoke and declare the domain lost while it is down. Status then reports `domain_unreachable`. Such a command is lost if the first domain is then destroyed, as an independent tester (a model) showed, and the manual says so.
+**First fix.** A command waited for that voter for up to 1 s, and succeeded without it, since an operator must be able to revoke and to pause in an outage. Another independent tester (a model) then lost such a command with the first domain.
 
-**Cost.** One round trip per command while two voters share a domain. Not measured.
+**Fix.** Taking effect and being confirmed are separate. The node commits the record as before, and then waits as for a receipt. If that fails, it answers 503, also to a retry and to a command that changes nothing. The command retries for 20 s, which outlasts the move of that vote. It then exits with 1, and says that it may have taken effect. Commands of 0.4.0 get the same status. Changes of members and `declare-lost` are exempt: they end the outage, and a recovery needs none of them.
 
-**Test.** `test_command_waits_for_the_second_domain_but_succeeds_without_it` in `tests/server/test_ledger_copies.py`.
+Refusing before the commit would give a definite outcome, but a stolen token could then be revoked only after `declare-lost`, which also accepts uploads into one domain.
+
+**Cost.** While that voter is down, a command takes 20 s and fails. One of several records, such as a revocation of over 2,000 devices, stops after the first. `node replace` of 0.4.0 fails then if the node keeps its address.
+
+**Tests.** `test_command_is_not_confirmed_while_only_one_of_two_sites_has_it` in `tests/deployment/test_failure_domains.py`, and the last one in `tests/server/test_ledger_copies.py`.
