@@ -149,7 +149,7 @@ The plan differed in two points:
 - **It added two barriers** to get the commit index on disk. The defragmentation and the fingerprint already
   commit one each.
 
-Limits:
+Limits, of which the first and the last were [narrowed later](bugs/old-machine-joins-cold-start.md):
 
 - If the coordinator or either member runs 0.3.0, the start is not isolated, and works as before. The second
   member could instead find its partner by `attempt_id` and take the certificate from a handshake. That would
