@@ -157,3 +157,16 @@ By a tester (a model) who wrote neither the product nor these [histories](promis
 | The destroyed voter returns with an empty disk after 79 to 94 s | A valid correction with **less coverage.** Check 16 requires every node of a fault to serve again, so the first fault log could not pass. The return adds a rejoin. But the last power loss now hits six nodes, where it had hit the five survivors of a permanent loss. Service resumed from that within 14 s in the first history, and no later one repeats it |
 
 A history as strict as the first would keep its order, with the stall as an expected failure, and return the voter only after the last power loss. `docs/known-issues.md` does not list the stall.
+
+## Existing tests that changed after release 0.4.0
+
+By a developer (a model) who wrote none of these changes, from the differences between `082182f4` and `b827911e`. **No scenario's limit, timing, workload or seed changed.**
+
+| Change | Verdict |
+|---|---|
+| `283e1b58`: checks 11 and 12 omit an abort's two versions from staleness | A change of the product, and as strict. Without an abort the checks are identical. With one, the logged staleness must still equal the count, and check 38 matches those versions with the aborts' records. Two gaps are closed: no test of the checks had an abort, and after a change of `max_staleness` check 12 still counted those versions, so it accepted a false `too_stale` |
+| `a0688699`: the power loss is split into two functions | Not weakened. The files that may be torn are still those written from 2 s before the cut |
+| `547bf086`: a test's setup repeats `isolate_pair` until etcd answers | As strict. The test's claim is that the removed voter does not rejoin, and it searches that node's whole log, so a repetition only gives it longer to do so. Why etcd once did not answer within 3 s is still unknown |
+| `6e7932a8`: three barriers before a test damages a member | As strict. A barrier deletes an absent key and adds no revision, so the same record is damaged. The test still requires the reason for the refusal in the log before the promotion |
+
+Guarantee 28 has its wording of release 0.3.0 again. Guarantee 45's "or reported losses" followed a change of the design, not a failing run: until [now](fault-suite-gaps.md), no history had a loss.

@@ -63,6 +63,9 @@ class Update(msgspec.Struct, frozen=True, repr_omit_defaults=True, array_like=Tr
     # The reason code with which the coordinator must refuse this update; empty if it is valid.
     defect: str = ""
     work_fraction: float = 1.0
+    # Of a device that really trains. `magnitude` is then the root mean square of the values.
+    payload: bytes = b""
+    training_loss: float | None = None
 
 
 class Report(msgspec.Struct, frozen=True, array_like=True, gc=False):
@@ -109,6 +112,7 @@ class Response(msgspec.Struct, omit_defaults=True, repr_omit_defaults=True, gc=F
     is_finite: bool = True
     # For float32 weights, the digest that they have after the recorder rounds them to float16.
     rounded_digest: str | None = None
+    weights: bytes = b""  # In float32, if the devices really train.
 
     def list_weights(self) -> list[tuple[int, str, str | None]]:
         """Return the version, digest and compact digest of all weights that a check-in offers."""
@@ -201,6 +205,7 @@ class LedgerUpdate(msgspec.Struct, gc=False):
     weight: float | None = None
     reason: str | None = None
     work_fraction: float = 1.0
+    training_loss: float | None = None
 
 
 class LedgerPolicy(msgspec.Struct):
@@ -236,6 +241,7 @@ class LedgerVersion(msgspec.Struct):
 class LedgerSeal(msgspec.Struct):
     sequence: int
     version: int
+    device_changes: list[object] = []
 
 
 class LedgerEntry(msgspec.Struct):
@@ -250,6 +256,10 @@ class LedgerDecision(msgspec.Struct):
     report_count: int
     evidence: str = "validation"
     slope_count: int = 0
+
+
+class LedgerMember(msgspec.Struct):
+    name: str
 
 
 class LedgerRecord(msgspec.Struct, gc=False):
@@ -275,6 +285,7 @@ class LedgerRecord(msgspec.Struct, gc=False):
     rows: str = ""
     minimum_generations: dict[str, int] = {}
     candidate_loss: float | None = None
+    voters: list[LedgerMember] = []
     # The record's own position. `sequence` is that of the seal which it refers to.
     log_sequence: int = 0
 
@@ -346,6 +357,7 @@ class Run(msgspec.Struct, kw_only=True):
     model_key: str = ""
     audit_entries: list[AuditEntry] = []
     metric_samples: list[MetricSample] = []
+    group_sum_count: int = 0  # Groups of holders whose totals one of them added.
     parameter_count: int = 0
     load_start: float = 0.0
     load_end: float = 0.0

@@ -11,6 +11,7 @@ from dataclasses import dataclass, field
 from pathlib import Path
 
 from fedpace.deployment.connection import load_connection
+from tests.faults.checks.evidence import Evidence, Verdict
 from tests.faults.collection import collect_evidence, read_settings, record_load, run_operator
 from tests.faults.history import MAX_FAILURE_FRACTION, Run, write_run
 from tests.faults.injection import archive_faults
@@ -21,6 +22,7 @@ from tests.faults.injection.isolation import Disk, Network, ThinDisk
 from tests.faults.injection.operator import STATUS_TIMEOUT_SECONDS, Changes, Operator, run_fedpace
 from tests.faults.injection.stored_payloads import read_stored_bytes, search_copies, search_payloads
 from tests.faults.recording.devices import Workload
+from tests.faults.recording.task import write_initial_model
 from tests.faults.report import Report, create_report
 
 # 14 needs a partition, and 17 a long run without restarts.
@@ -88,6 +90,11 @@ class Scenario:
     # If above 0, the scenario needs this many cores that no other scenario uses.
     exclusive_core_count: int = 0
     required_programs: tuple[str, ...] = ()
+    # Integer constants of the product that the nodes replace, as `module.NAME=VALUE`. It brings
+    # the code of large installations within reach of one machine.
+    constants: tuple[str, ...] = ()
+    # Checks of the history besides those of the guarantees.
+    further_checks: tuple[Callable[[Evidence], Verdict], ...] = ()
     # Returns further violations, such as a missed failover time.
     check_report: Callable[[Report], list[str]] = lambda report: []
 
@@ -138,6 +145,7 @@ def run_scenario(
         if ERASURE_GUARANTEE in scenario.guarantees:
             for stored in (stored_under_load, read_stored_bytes(directories)):
                 run.payload_searches += search_payloads(evidence, stored)
+        run.group_sum_count = cluster.count_group_sums()
         for disks in cluster.disk_readings:
             run.copy_searches += search_copies(evidence, disks)
     finally:
@@ -152,6 +160,7 @@ def run_scenario(
         for name in scenario.required_failpoints
         if f"crash_at:{name}" not in report.event_counts
     ]
+    violations += [item for check in scenario.further_checks for item in check(evidence).violations]
     report.violations += violations
     report.violation_count += len(violations)
     if not report.violation_count:
@@ -174,8 +183,12 @@ def create_cluster(scenario: Scenario, directory: Path, seed: int) -> Cluster:
     if scenario.has_archive:
         (directory / "archive").mkdir()
         settings.append(f"retention.archive_url={directory / 'archive'}")
+    model_arguments = scenario.model_arguments
+    if is_training := any(item.is_training for item in scenario.workloads):
+        write_initial_model(directory / "model.npz")
+        model_arguments = ("--model", str(directory / "model.npz"))
     run_fedpace(
-        *("init", installation, "--nodes", scenario.node_count, *scenario.model_arguments),
+        *("init", installation, "--nodes", scenario.node_count, *model_arguments),
         *(("--hosts", ",".join(network.hosts)) if network else ("--base-port", 0)),
         f"--failure-domains={','.join(scenario.failure_domains)}",
         *(f"--set={setting}" for setting in settings),
@@ -193,11 +206,14 @@ def create_cluster(scenario: Scenario, directory: Path, seed: int) -> Cluster:
     )
     # As 7 does, it needs the whole history.
     if any(item.validator_fraction for item in scenario.workloads) and 7 in run.guarantees:
-        run.guarantees.append(GATE_GUARANTEE)
+        if not is_training:  # That check derives the reported losses from the digests.
+            run.guarantees.append(GATE_GUARANTEE)
     elif 7 in run.guarantees and not scenario.has_operator:  # It would change the policy.
         run.guarantees.append(PROBE_GUARANTEE)
     operator = Operator(installation, run, seed, scenario.status_timeout_seconds)
     cluster = Cluster(directory, run, operator, network, seed)
+    for node in cluster.nodes:
+        node.replace_constants(scenario.constants)
     if scenario.is_isolated:
         for node in cluster.nodes:
             node.data_directory.mkdir(exist_ok=True)

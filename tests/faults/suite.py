@@ -8,6 +8,7 @@ from dataclasses import replace
 import msgspec
 
 from fedpace.released.gate.requests import MAX_TRIAL_COUNT
+from tests.faults.checks import code_paths, learning, validation
 from tests.faults.history import CHANNEL_GUARANTEE, PIN_GUARANTEE
 from tests.faults.injection import (
     administrators,
@@ -291,6 +292,21 @@ _LOSING_VOTERS = replace(
     exclusive_core_count=4,
     guarantees=(*COMMON_GUARANTEES, VOTER_GUARANTEE),
 )
+_TRAINING = Scenario(
+    faults=faults.PROCESS_FAULTS + faults.CLUSTER_PROCESS_FAULTS,
+    settings=FAST_SETTINGS,
+    has_operator=False,
+    workloads=(Workload(sessions_per_second=100, is_training=True),),
+    # The recorder's model of compact weights has no tensor of constants.
+    guarantees=tuple(number for number in COMMON_GUARANTEES if number != 30),
+    further_checks=(learning.check_served_models,),
+    seconds=120,
+)
+# Blocks of the device table that a fleet of a few thousand fills, and of which a seal reuses most.
+_SMALL_BLOCKS = (
+    "fedpace.history.sealing.DEVICE_BLOCK_ROW_COUNT=128",
+    "fedpace.history.table_blocks._REWRITE_FACTOR=1",
+)
 _MEMORY = Scenario(
     faults=[functools.partial(accumulate_versions, version_count=100_000)],
     round_count=1,
@@ -410,6 +426,25 @@ DEFAULT_SCENARIOS = {
         disk_faults.restore_old_disk,
         functools.partial(disk_faults.cut_power, is_total=True),
     ),
+    # Three administrators change the served versions at once, and pauses delay their commands.
+    "administration.concurrent": replace(
+        _UNARCHIVED,
+        settings=(*FAST_SETTINGS, *administrators.RELEASE_SETTINGS),
+        has_operator=False,
+        seconds=120,
+        faults=[
+            faults.kill_node,
+            *(functools.partial(faults.pause_node, part=part) for part in ("server", "etcd")),
+        ],
+        workloads=(Workload(sessions_per_second=100, validator_fraction=0.5),),
+        administrator_tasks=(
+            administrators.release_versions,
+            administrators.roll_back_versions,
+            administrators.pin_versions,
+            administrators.change_labels,
+        ),
+        guarantees=(*COMMON_GUARANTEES, 18, CHANNEL_GUARANTEE, AUDIT_GUARANTEE),
+    ),
     "administration.voters": replace(
         _run_once(_ADMINISTERED, voter_faults.lose_voters_in_turn),
         node_count=5,
@@ -429,6 +464,44 @@ DEFAULT_SCENARIOS = {
         ),
         workloads=_ADMINISTERED.workloads,
         guarantees=(*_PRUNING.guarantees, AUDIT_GUARANTEE, SIGNATURE_GUARANTEE),
+    ),
+    # Once a good model is served, a fifth of the devices gets faulty firmware.
+    "training.losses": replace(
+        _TRAINING, further_checks=(*_TRAINING.further_checks, code_paths.check_loss_acceptances)
+    ),
+    "training.validators": replace(
+        _TRAINING,
+        has_operator=True,
+        workloads=(Workload(sessions_per_second=100, is_training=True, validator_fraction=1),),
+        guarantees=(*_TRAINING.guarantees, *OPERATOR_GUARANTEES),
+        further_checks=(*_TRAINING.further_checks, validation.check_requested_reports),
+    ),
+    "incremental_seals.archive": replace(
+        _BASE,
+        constants=_SMALL_BLOCKS,
+        workloads=(Workload(sessions_per_second=150, validator_fraction=0.15),),
+        faults=[
+            faults.kill_node,
+            faults.kill_all_nodes,
+            *get_failpoint_faults(faults.crash_at_failpoint, "seal."),
+            *disk_faults.DATA_LOSS_FAULTS,
+        ],
+        further_checks=(code_paths.check_incremental_seals,),
+    ),
+    "incremental_seals.pruning": replace(
+        _PRUNING,
+        constants=_SMALL_BLOCKS,
+        workloads=(Workload(sessions_per_second=150, validator_fraction=0.15),),
+        further_checks=(code_paths.check_incremental_seals,),
+    ),
+    "sum_tree": replace(
+        _UNARCHIVED,
+        node_count=7,
+        worker_count=0,
+        constants=("fedpace.server.publication.sum_tree.MINIMUM_HOLDER_COUNT=4",),
+        workloads=(Workload(sessions_per_second=60, validator_fraction=0.15),),
+        faults=[*faults.PROCESS_FAULTS, *faults.SUM_PROCESS_FAULTS, disk_faults.erase_disk],
+        further_checks=(code_paths.check_group_sums,),
     ),
     "full_log_disk": _run_once(_BASE, disk_faults.fill_log_disk),
     "firewalls.ports": _run_once(_FIREWALLED, *firewalls.PORT_PARTITIONS),
@@ -512,6 +585,12 @@ DEFAULT_SCENARIOS = {
         node_count=9,
         exclusive_core_count=_LOSING_NODES.exclusive_core_count,
         guarantees=(*_LOSING_VOTERS.guarantees, REBUILD_GUARANTEE),
+    ),
+    "voters.with_operator": replace(
+        _run_once(_LOSING_VOTERS, voter_faults.lose_voters_in_turn, faults.kill_two_nodes),
+        node_count=4,
+        has_operator=True,
+        guarantees=(*_LOSING_VOTERS.guarantees, *OPERATOR_GUARANTEES, REBUILD_GUARANTEE),
     ),
     "voters.restart": _run_once(_LOSING_VOTERS, voter_faults.restart_beside_dead_voter),
     "voters.one_old_disk": _return_former_voters(old_disk_count=1, is_cut_off=True),

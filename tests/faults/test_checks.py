@@ -13,6 +13,7 @@ from tests.faults.__main__ import select_by_commit
 from tests.faults.checks import CHECKS, check_guarantees
 from tests.faults.checks.evidence import Evidence, subtract_intervals
 from tests.faults.checks.model_steps import compute_step_error
+from tests.faults.checks.validation import check_requested_reports
 from tests.faults.example_administration import CANARY_ID, EXCLUDED_ID, STABLE_ID
 from tests.faults.example_history import (
     HISTORY_VARIANTS,
@@ -26,6 +27,7 @@ from tests.faults.history import (
     History,
     LedgerDecision,
     LedgerEntry,
+    LedgerMember,
     LedgerPolicy,
     LedgerRecord,
     LedgerUpdate,
@@ -187,6 +189,10 @@ def add_entry(entry: AuditEntry) -> Change:
     return lambda history: history.run.audit_entries.append(entry)
 
 
+def add_event(event: Event) -> Change:
+    return lambda history: history.run.events.append(event)
+
+
 def change_sums(version: int, report_count: int, **counters: int) -> Change:
     return lambda history: set_fields(
         history.run.metric_samples[version], report_count=report_count, counters=counters
@@ -229,6 +235,7 @@ DOCTORED_HISTORIES: list[tuple[int, str, Change]] = [
     (7, "other inference weights", change_response("inference_download", 35, digest="other")),
     (7, "other compact weights", change_response("digest_download", 6.4, "n", digest="other")),
     (8, "other work fraction", change_row("a", work_fraction=0.5)),
+    (8, "other training loss", change_row("a", training_loss=0.5)),
     (8, "never submitted", change_row("a", digest="unsent")),
     (8, "other norm", change_row("a", norm=2.1)),
     (8, "other sample count", change_row("a", sample_count=97)),
@@ -396,6 +403,7 @@ DOCTORED_HISTORIES: list[tuple[int, str, Change]] = [
     (38, "stage skipped", lambda history: history.records.pop(6)),
     (38, "abort pins by itself", lambda history: set_fields(history.records[6], is_pinned=True)),
     (38, "publisher ignores a pin", add_channel_record(version=8, cause="x", stage="20%")),
+    (38, "promotion confirmed after an abort", add_event(Event("rollout promote", 6.5, 6.9))),
     (38, "stable version lowered", add_channel_record(version=1, attribution=AuditEntry("", ""))),
     (39, "excluded device trains", change_response("check_in", 11, EXCLUDED_ID, action="train")),
     (39, "asked to validate", change_response("check_in", 11, EXCLUDED_ID, validation_trial=1)),
@@ -530,6 +538,78 @@ def test_only_a_lost_quorum_extends_the_deadline(
     assert (not CHECKS[5](Evidence(history)).violations) == is_excused
 
 
+@pytest.mark.parametrize(
+    ("node_indexes", "domains", "is_outage"),
+    [
+        ([0, 1], "", False),
+        ([1, 3], "", True),
+        ([1, 3], "aabaa", True),
+        ([1, 3], "abcbc", False),
+        ([3, 4], "", False),
+    ],
+)
+def test_outage_needs_two_current_voters_of_different_domains(
+    node_indexes: list[int], domains: str, is_outage: bool
+) -> None:
+    """The fourth node takes the first one's vote during version 1."""
+    history = create_history()
+    history.run.node_count, history.run.failure_domains = 5, list(domains)
+    history.records = [
+        LedgerRecord("publication", entry=LedgerEntry(1)),
+        LedgerRecord("voter", voters=[LedgerMember(f"node{number}") for number in (2, 3, 4)]),
+    ]
+    history.run.events = [Event("kill_two_nodes", 25, 28, node_indexes)]
+    assert bool(Evidence(history).outages) == is_outage
+    history.run.events = [Event("kill_two_nodes", 5, 8, node_indexes)]
+    assert bool(Evidence(history).outages) == (node_indexes == [0, 1])
+
+
+@pytest.mark.parametrize("number", [33, 37])
+@pytest.mark.parametrize(("pause_end", "is_excused"), [(7, False), (9, True)])
+def test_service_gap_is_bounded_without_domains_and_outside_pauses(
+    number: int, pause_end: float, is_excused: bool
+) -> None:
+    history = HISTORY_VARIANTS[number]()
+    history.run.failure_domains = []
+    history.run.events[0].kind += "_c"
+    history.run.events.append(Event("pause_uploads", 6, pause_end))
+    remove_uploads(1, 6)(history)
+    remove_uploads(1, 8)(history)
+    assert (not CHECKS[number](Evidence(history)).violations) == is_excused
+
+
+@pytest.mark.parametrize(("staleness", "is_correct"), [(2, True), (4, False), (1, False)])
+def test_staleness_omits_exactly_the_versions_of_an_abort(staleness: int, is_correct: bool) -> None:
+    history = HISTORY_VARIANTS[38]()
+    history.updates = [replace(history.updates[0], base_version=1, staleness=staleness)]
+    assert (not CHECKS[11](Evidence(history)).violations) == is_correct
+
+
+@pytest.mark.parametrize(("base_version", "is_true"), [(0, True), (1, False)])
+def test_abort_makes_no_update_too_stale(base_version: int, is_true: bool) -> None:
+    history = HISTORY_VARIANTS[38]()
+    history.run.events.append(Event("set_max_staleness", 6.5, 6.9, [], 2))
+    row = replace(history.updates[0], status="rejected", reason="too_stale")
+    history.updates = [replace(row, base_version=base_version)]
+    violations = CHECKS[12](Evidence(history)).violations
+    assert any("reason is false" in item for item in violations) != is_true
+
+
+@pytest.mark.parametrize(
+    ("training_loss", "probe_reason", "is_correct"),
+    [(0.5, "accepted", True), (None, "accepted", False), (0.5, "not_better", False)],
+)
+def test_losses_accept_only_if_reported_and_after_probes(
+    training_loss: float | None, probe_reason: str, is_correct: bool
+) -> None:
+    history = HISTORY_VARIANTS[45]()
+    upload = get_request(history, "upload", 11, "c")
+    upload.update = replace(upload.update, training_loss=training_loss)
+    history.records[2].decisions[0].reason = probe_reason
+    history.records[2].decisions.append(LedgerDecision(100, 1, "accepted", 1, "losses"))
+    assert (not CHECKS[45](Evidence(history)).violations) == is_correct
+
+
 @pytest.mark.parametrize("number", [5, 16, 24])
 def test_short_outages_do_not_restart_the_deadline(number: int) -> None:
     history = HISTORY_VARIANTS.get(number, create_history)()
@@ -624,7 +704,7 @@ def test_every_failpoint_is_required_by_a_default_scenario() -> None:
 
 
 @pytest.mark.parametrize("is_resumed", [False, True])
-def test_report_after_an_ignored_one_is_the_first_only_after_a_resumption(is_resumed: bool) -> None:
+def test_report_after_an_ignored_one_is_never_the_first(is_resumed: bool) -> None:
     history = HISTORY_VARIANTS[28]()
     request = next(item for item in history.requests if item.response.status == "recorded")
     start, end = request.start - 0.2, request.start - 0.1
@@ -638,7 +718,17 @@ def test_report_after_an_ignored_one_is_the_first_only_after_a_resumption(is_res
         Event("pause_uploads", start, resumption_time),
         Event("resume_uploads", resumption_time - 0.05, resumption_time),
     ]
-    assert (not CHECKS[28](Evidence(history)).violations) == is_resumed
+    assert CHECKS[28](Evidence(history)).violations
+
+
+@pytest.mark.parametrize(("kind", "is_excused"), [("pause_uploads", False), ("rollback", True)])
+def test_pause_does_not_excuse_an_ignored_report(kind: str, is_excused: bool) -> None:
+    history = HISTORY_VARIANTS[28]()
+    request = history.requests[-1]
+    request.end, request.response.status = request.start + 0.1, "ignored"
+    get_request(history, "validation_report", 16, request.device_id).end = 16.1
+    history.run.events = [Event(kind, 25.5, 27), Event("pause_uploads", 15.5, 17)]
+    assert (not check_requested_reports(Evidence(history)).violations) == is_excused
 
 
 @pytest.mark.parametrize("is_probe", [False, True])

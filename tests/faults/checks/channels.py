@@ -47,6 +47,7 @@ def check_channels(evidence: Evidence) -> Verdict:
             _check_automatic_change(verdict, previous, state, is_accepted=is_accepted)
         if state.record.action == "abort":
             _check_abort(evidence, verdict, previous)
+    _check_promotions(evidence, verdict, states)
     aborts = [state.version - 1 for state in states if state.record.action == "abort"]
     reissues = [
         row.version for row in evidence.history.versions if row.reissued_version is not None
@@ -56,6 +57,21 @@ def check_channels(evidence: Evidence) -> Verdict:
     verdict.require(canary_versions - stable_versions, "no device got a version that was aborted")
     verdict.require(canary_versions & stable_versions, "no release became stable")
     return verdict
+
+
+def _check_promotions(evidence: Evidence, verdict: Verdict, states: list[ControlState]) -> None:
+    """A confirmed promotion has its own record, or another's released a version meanwhile."""
+    releases = [
+        state.version
+        for state in states
+        if state.record.action in ("promote", "pin") and state.record.version is not None
+    ]
+    for command in evidence.get_events("rollout promote"):
+        if command.is_confirmed:
+            first = evidence.get_received_version(command.start)
+            last = evidence.get_version_limit(command.end)
+            is_logged = any(first <= version <= last for version in releases)
+            verdict.require(is_logged, "a confirmed promotion released no version", command)
 
 
 def _check_automatic_change(

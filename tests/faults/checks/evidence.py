@@ -72,6 +72,10 @@ def measure_remainder(interval: Interval, excluded: Iterable[Interval]) -> float
     return sum(end - start for start, end in subtract_intervals(interval, excluded))
 
 
+def _get_node_name(index: int) -> str:
+    return f"node{index + 1}"
+
+
 class Evidence:
     def __init__(self, history: History) -> None:
         self.history, self.run = history, history.run
@@ -136,6 +140,10 @@ class Evidence:
 
     def get_events(self, *kinds: str) -> list[Event]:
         return [event for event in self.run.events if event.kind in kinds]
+
+    def find_faults(self, *kinds: str) -> list[Event]:
+        """Return the faults whose kind contains one of `kinds`."""
+        return [fault for fault in self.faults if any(kind in fault.kind for kind in kinds)]
 
     def get_received_version(self, time: float) -> int:
         """Return the highest version that any client had received before `time`, or -1."""
@@ -203,22 +211,48 @@ class Evidence:
         return check_in.start if check_in else math.inf
 
     @cached_property
+    def _rosters(self) -> list[tuple[int, set[str]]]:
+        """The names of each set of voters, after the version at which the ledger named it."""
+        version, rosters = 0, [(0, set(map(_get_node_name, range(VOTER_COUNT))))]
+        for record in self.history.records:
+            if record.entry:
+                version = record.entry.version
+            elif record.type == "voter":
+                rosters.append((version, {voter.name for voter in record.voters}))
+        return rosters
+
+    def _can_stop_quorum(self, node_indexes: tuple[int, int], time: float) -> bool:
+        """Return whether both nodes were voters during the last version received before `time`.
+
+        Three domains must survive the loss of any one, wherever the votes are.
+        """
+        domains = self.run.failure_domains
+        if len(set(domains)) >= VOTER_COUNT and len({domains[i] for i in node_indexes}) == 1:
+            return False
+        version, names = self.get_received_version(time), set(map(_get_node_name, node_indexes))
+        versions = [first_version for first_version, _ in self._rosters]
+        start = max(bisect.bisect_left(versions, version) - 1, 0)
+        rosters = self._rosters[start : bisect.bisect(versions, max(version, 0))]
+        return any(names <= roster for _, roster in rosters)
+
+    @cached_property
     def outages(self) -> list[Interval]:
         """The intervals in which no service is promised.
 
-        That is while the embedded node or two voters are faulty or recovering.
+        That is while the embedded node or two current voters are faulty or recovering.
         """
         impairments = [
             (index, fault.start, self.get_recovery_time(fault, index))
             for fault in self.faults
             for index in fault.node_indexes
-            if index < VOTER_COUNT
-            and not fault.kind.startswith((*HARMLESS_FAULTS, *_WORKER_FAULTS, VOTER_LOSS_KIND))
+            if not fault.kind.startswith((*HARMLESS_FAULTS, *_WORKER_FAULTS, VOTER_LOSS_KIND))
         ]
         if self.run.node_count == 1:
             return sorted((start, end) for _, start, end in impairments)
         return sorted(
             (max(first[1], second[1]), max(first[2], second[2]))
             for first, second in itertools.combinations(impairments, 2)
-            if first[0] != second[0] and max(first[1], second[1]) < min(first[2], second[2])
+            if first[0] != second[0]
+            and max(first[1], second[1]) < min(first[2], second[2])
+            and self._can_stop_quorum((first[0], second[0]), max(first[1], second[1]))
         )

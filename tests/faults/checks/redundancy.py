@@ -16,7 +16,7 @@ def check_domain_losses(evidence: Evidence) -> Verdict:
     """33. Acknowledged payloads survive a domain's loss, and with three domains service goes on."""
     verdict, run = Verdict(), evidence.run
     acknowledgements = evidence.acknowledgements.items()
-    for fault in evidence.get_events(DOMAIN_LOSS_KIND):
+    for fault in evidence.find_faults(DOMAIN_LOSS_KIND):
         for (identity, digest), acknowledgement in acknowledgements:
             if acknowledgement.end < fault.end:
                 require_single_outcome(evidence, verdict, digest, acknowledgement)
@@ -26,7 +26,7 @@ def check_domain_losses(evidence: Evidence) -> Verdict:
                     "an acknowledged payload was lost",
                     acknowledgement,
                 )
-        if len(set(run.failure_domains)) >= 3:
+        if len(set(run.failure_domains)) != 2:  # The bound also applies if none are declared.
             _require_service(evidence, verdict, fault)
     return verdict
 
@@ -34,7 +34,7 @@ def check_domain_losses(evidence: Evidence) -> Verdict:
 def check_voter_losses(evidence: Evidence) -> Verdict:
     """37. Service goes on while voters are lost, replaced and readmitted."""
     verdict = Verdict()
-    for fault in evidence.get_events(VOTER_LOSS_KIND, FLAPPING_KIND):
+    for fault in evidence.find_faults(VOTER_LOSS_KIND, FLAPPING_KIND):
         _require_service(evidence, verdict, fault)
     return verdict
 
@@ -42,8 +42,10 @@ def check_voter_losses(evidence: Evidence) -> Verdict:
 def _require_service(evidence: Evidence, verdict: Verdict, fault: Event) -> None:
     """Each node without a fault of its own keeps acknowledging new updates.
 
-    That holds from the fault's start to the end of the load, and so also through the return.
+    That holds from the fault's start to the end of the load, and so also through the return,
+    except while the operator has paused the uploads.
     """
+    pauses = [(event.start, event.end) for event in evidence.get_events("pause_uploads")]
     for index in range(evidence.run.node_count):
         times = [
             item.end for item in evidence.acknowledgements.values() if item.node_index == index
@@ -54,7 +56,7 @@ def _require_service(evidence: Evidence, verdict: Verdict, fault: Event) -> None
             if index in item.node_indexes
         ]
         interval = fault.start, evidence.run.load_end
-        for first, last in subtract_intervals(interval, sorted(own_faults)):
+        for first, last in subtract_intervals(interval, sorted(own_faults + pauses)):
             window = [first, *(time for time in times if first < time < last), last]
             start, end = max(itertools.pairwise(window), key=lambda pair: pair[1] - pair[0])
             verdict.require(

@@ -89,8 +89,12 @@ class _ReasonOracle:
         self._change_minimums = [
             (
                 change.start,
-                evidence.get_version_limit(change.end + (not change.is_confirmed) * _LAG_SECONDS)
-                - int(change.value or 0),
+                numbers.find_oldest_base(
+                    evidence.get_version_limit(
+                        change.end + (not change.is_confirmed) * _LAG_SECONDS
+                    ),
+                    int(change.value or 0),
+                ),
             )
             for change in evidence.get_events("set_max_staleness")
         ]

@@ -6,6 +6,7 @@ import math
 from collections import Counter, defaultdict
 
 from tests.faults.checks.evidence import Evidence, Verdict
+from tests.faults.checks.refusals import list_disturbed_intervals
 from tests.faults.history import (
     CHANNEL_GUARANTEE,
     PIN_GUARANTEE,
@@ -19,6 +20,7 @@ from tests.faults.recording.validation import MINORITY_COHORT, get_cohort, get_q
 _GROUP_REPORT_COUNT = 6
 # A decision is logged by the first version whose step starts after it.
 UNLOGGED_VERSION_COUNT = 2
+_PROMPT_REPORT_SECONDS = 2.0  # Below the scenarios' `report_timeout_seconds`.
 _NON_FINITE_LOSS = 1e30  # As the ledger logs it.
 
 
@@ -48,10 +50,13 @@ def check_validation_gate(evidence: Evidence) -> Verdict:
 
 
 def check_probe_gate(evidence: Evidence) -> Verdict:
-    """45. Without validators or a hook, the default policy serves only what probes accepted."""
+    """45. Without validators or a hook, only what probes or reported losses accepted is served."""
     verdict = Verdict()
     for version, decision in list_decisions(evidence):
-        _check_probe_decision(evidence, verdict, decision, version)
+        if decision.evidence == "losses":
+            _check_loss_decision(evidence, verdict, decision, version)
+        else:
+            _check_probe_decision(evidence, verdict, decision, version)
     # The version before the one that logs a decision has made it.
     acceptances = [(0, 0), *((version - 1, offer) for version, offer in list_acceptances(evidence))]
     for request in evidence.requests:
@@ -60,6 +65,28 @@ def check_probe_gate(evidence: Evidence) -> Verdict:
             _, expected = acceptances[bisect.bisect(acceptances, (version, math.inf)) - 1]
             message = "the served version is not the last that probes accepted"
             verdict.require(offer == expected, message, request, expected)
+    return verdict
+
+
+def check_requested_reports(evidence: Evidence) -> Verdict:
+    """A prompt report is recorded, also during a pause, unless a fault or rollback intervenes."""
+    verdict, excluded = Verdict(), list_disturbed_intervals(evidence)
+    excluded += [(event.start, event.end) for event in evidence.get_events("rollback")]
+    request_times = {
+        (item.response.validation_trial, item.device_id): item.start
+        for item in evidence.requests
+        if item.response.validation_trial is not None
+    }
+    for request in evidence.requests:
+        time = request_times.get((request.version, request.device_id), -math.inf)
+        if (
+            request.report
+            and request.end < time + _PROMPT_REPORT_SECONDS
+            and not any(start < request.end and time < end for start, end in excluded)
+        ):
+            is_ignored = request.response.status == "ignored"
+            verdict.require(not is_ignored, "a requested report was ignored", request)
+    verdict.require(verdict.evidence_count, "no prompt report was sent outside the faults")
     return verdict
 
 
@@ -122,15 +149,9 @@ def _check_reports(
         if record.type == "validation_report":
             logged.setdefault((record.trial, record.device_id), record)
     first_losses: dict[tuple[int, str], float | None] = {}
-    resumptions, recorded_keys = evidence.get_events("resume_uploads"), set()
-    ignored_times: dict[tuple[int, str], float] = {}
     for request in evidence.requests:
         if request.report:
             key = request.version, request.device_id
-            # A pause ignores reports. A later one is the first only if uploads resumed in between.
-            ignored_time = ignored_times.pop(key, math.inf)
-            if any(item.start < request.end and ignored_time < item.end for item in resumptions):
-                del first_losses[key]
             loss = first_losses.setdefault(key, request.report.candidate_loss or _NON_FINITE_LOSS)
             if request.response.status == "recorded":
                 verdict.require(
@@ -139,9 +160,6 @@ def _check_reports(
                     request,
                     logged.get(key),
                 )
-                recorded_keys.add(key)
-            elif request.response.status == "ignored" and key not in recorded_keys:
-                ignored_times[key] = request.start
     reporters = defaultdict(list)
     for trial, device_id in logged:
         if (trial, device_id) in invited:
@@ -197,6 +215,29 @@ def _check_probe_decision(
         or (count and logged_version - 1 <= find_last_ungated_version(evidence)),
         "probes accepted a version without a result, or although devices validate",
         decision,
+    )
+
+
+def _check_loss_decision(
+    evidence: Evidence, verdict: Verdict, decision: LedgerDecision, logged_version: int
+) -> None:
+    """Losses count only after probes have shown a gain, and only from the candidate on."""
+    submissions = (
+        evidence.submissions.get(((row.device_id, row.base_version), row.digest))
+        for version in range(decision.candidate_version, logged_version)
+        for row in evidence.applied_rows.get(version, [])
+        if row.base_version >= decision.candidate_version
+    )
+    loss_count = sum(item[1].training_loss is not None for item in submissions if item)
+    verdict.require(
+        0 < decision.report_count <= loss_count
+        and any(
+            (item.evidence, item.reason) == ("probes", "accepted") and version <= logged_version
+            for version, item in list_decisions(evidence)
+        ),
+        "losses accepted a version before probes showed a gain, or were not reported",
+        decision,
+        loss_count,
     )
 
 

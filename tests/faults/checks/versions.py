@@ -80,6 +80,7 @@ def check_provenance(evidence: Evidence) -> Verdict:
                 update
                 and update.sample_count == row.sample_count
                 and update.work_fraction == row.work_fraction
+                and math.isclose(row.training_loss or 0, update.training_loss or 0, rel_tol=1e-6)
                 and math.isclose(
                     row.norm,
                     update.magnitude * math.sqrt(evidence.run.parameter_count),

@@ -154,6 +154,21 @@ def override_releases(administrator: Administrator) -> None:
             administrator.wait_randomly(4, 8)
 
 
+def roll_back_versions(administrator: Administrator) -> None:
+    """Another administrator may have removed the pin, so `unpin` need not change anything."""
+    while administrator.wait_randomly(5, 12):
+        if version := administrator.operator.get_any_status().get("version"):
+            version = max(version - administrator.generator.randrange(_RECENT_VERSION_COUNT), 0)
+            administrator.run_command("rollback", version, "--yes", value=version)
+            administrator.run_command("unpin", is_change=False, is_repeated=True)
+
+
+def pin_versions(administrator: Administrator) -> None:
+    while administrator.wait_randomly(1, 5):
+        administrator.run_command("pin", is_change=False)
+        administrator.run_command("unpin", is_change=False, is_repeated=True)
+
+
 def change_labels(administrator: Administrator) -> None:
     path = administrator.directory / "labels.csv"
     while administrator.wait_randomly(0, 1):

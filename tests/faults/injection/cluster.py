@@ -172,6 +172,10 @@ class Cluster:
             if len(names := _get_voter_names(status)) == VOTER_COUNT:
                 self.voters = [item for item in self.nodes if item.directory.name in names]
 
+    def count_group_sums(self) -> int:
+        path = self._control_directory / "group_sums"
+        return path.stat().st_size if path.exists() else 0
+
     def stop_nodes(self) -> None:
         """Kill every node, and report the errors in the logs."""
         for node in self.nodes:

@@ -66,6 +66,10 @@ class Node:
         """Restrict all the node's processes to `core`, from its next start."""
         self._command = ["taskset", "-c", str(core), *self._command]
 
+    def replace_constants(self, assignments: tuple[str, ...]) -> None:
+        """Apply each `module.NAME=VALUE` in all the node's processes, from its next start."""
+        self._environment["FAULTS_CONSTANTS"] = " ".join(assignments)
+
     def start(self, output_path: Path | None = None) -> None:
         self.write_log("start")
         with (output_path or self.log_path).open("ab") as log:

@@ -44,6 +44,7 @@ class RecordingClient:
         # The digest of every version that a check-in has returned.
         self.digests: dict[int, str] = {}
         self._highest_version = 0
+        self.records_weights = False
 
     def reload_connection(self) -> None:
         """Read the current key and URLs. Requests in progress keep their connections."""
@@ -160,6 +161,8 @@ class RecordingClient:
             model += body
         else:
             status, response = 200, describe_model(model, sum(self.tensor_sizes))
+            if self.records_weights and response.rounded_digest:
+                response.weights = model
         request = Request(
             kind, index, start, time.monotonic(), device_id, version, status, response
         )
@@ -186,6 +189,8 @@ class RecordingClient:
         }
         if update.work_fraction < 1:
             headers["fedpace-work-fraction"] = str(update.work_fraction)
+        if update.training_loss is not None:
+            headers["fedpace-training-loss"] = str(update.training_loss)
         if byte_range is not None:
             span = f"{byte_range.start}-{byte_range.stop - 1}" if byte_range else "*"
             headers["content-range"] = f"bytes {span}/{len(body)}"

@@ -71,6 +71,8 @@ class Workload(msgspec.Struct, frozen=True, kw_only=True):
     # Sessions with features also announce these.
     further_features: tuple[str, ...] = ()
     reports_metrics: bool = False
+    # The devices train `recording.task`, instead of sending noise without a loss.
+    is_training: bool = False
 
 
 async def query_outcome(client: RecordingClient, identity: Identity, kind: RequestKind) -> Response:

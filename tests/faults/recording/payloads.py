@@ -24,6 +24,8 @@ def generate_signs(seed: int, size: int) -> NDArray[np.int8]:
 
 def encode_payload(update: Update, tensor_sizes: Sequence[int]) -> bytes:
     """Return the body of `update`, including its defect if the body has one."""
+    if update.payload:
+        return update.payload
     signs = generate_signs(update.seed, sum(tensor_sizes))
     if dtype := {"int8": "i1", "int16": "<i2"}.get(update.encoding):
         scale = np.array(update.magnitude, "<f4").tobytes()

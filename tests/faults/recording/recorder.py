@@ -20,6 +20,7 @@ from fedpace.errors import InputError
 from tests.faults.recording.client import RecordingClient
 from tests.faults.recording.devices import Fleet, Workload, query_outcome
 from tests.faults.recording.probes import Probes
+from tests.faults.recording.training import TrainingFleet
 
 # After the last fault has healed, devices get this long for a final response or receipt.
 DRAIN_TIMEOUT_SECONDS = 90.0
@@ -44,7 +45,8 @@ async def record_history(config: RecorderConfig) -> None:
             directory, output, generator, workload.timeout_seconds, workload.tls_curve
         )
         await client.load_schema()
-        fleet = Fleet(client, workload, config.name, generator)
+        fleet_type = TrainingFleet if workload.is_training else Fleet
+        fleet = fleet_type(client, workload, config.name, generator)
         await fleet.run_required_sessions()
         print(sum(client.tensor_sizes), flush=True)
         # An earlier load could delay the required sessions of the other recorders.
