@@ -35,6 +35,7 @@ Each file records one design decision: the problem, every option with its number
 - [Fault runs before release 0.4.0](fault-runs-0.4.0.md)
 - [Format versions](format-versions.md)
 - [Forty million devices on one node](device-table.md)
+- [Gaps of the fault suite](fault-suite-gaps.md)
 - [Input that was silently misread](ambiguous-input.md)
 - [Job control, a minimum of devices, and signed models](job-control.md)
 - [Job deadlines](deadlines.md)
