@@ -8,6 +8,6 @@
 
 **Fix.** `aggregation/record_size.py` computes the size before the step, with the decisions and the sketches, and leaves the newest updates pending. Measuring the finished record instead would repeat the sums of 100,000 payloads. Replay reads the selection from the record, so this needs no format.
 
-**Cost.** Above about 85,000 updates from probes, the rest wait for one more version.
+**Cost.** Above about 85,000 updates from probes, the rest wait for one more version; see [the remainder's deadline](split-version-misses-deadline.md).
 
 **Test.** `test_many_updates_from_a_probe_are_resolved_in_records_that_fit` in `tests/aggregation/test_containment.py`.

@@ -27,6 +27,7 @@ from fedpace.server.publication.missing_segments import MissingSegments
 from fedpace.server.publication.publisher import Publisher
 from fedpace.serving import trials
 from tests.support.core import MEAN_POLICY, SCHEMA, MeanPolicy, MemoryCoordinator
+from tests.support.rollout import change_settings
 from tests.support.validation import replay_log
 from tests.support.virtual_fleet import VirtualFleet
 
@@ -257,6 +258,21 @@ def test_many_updates_from_a_probe_are_resolved_in_records_that_fit():
         assert fleet.apply_record(msgspec.structs.replace(upload, headers=headers))
     assert resolve_updates(fleet, 2) is None
     assert fleet.state.outcome_counts.keys() == {"applied"}
+
+
+def test_updates_from_a_probe_are_due_before_they_exceed_one_record():
+    fleet = run_until_probe()
+    change_settings(fleet, "maximum_interval_seconds=3600", "minimum_interval_seconds=3600")
+    upload, count = fleet.prepare_segment([("meter", fleet.state.version, 0.1)]), 0
+    while fleet.state.get_publication_time() > fleet.now_seconds:
+        headers = [
+            msgspec.structs.replace(upload.headers[0], device_id=f"many-{index}")
+            for index in range(count, count + 10_000)
+        ]
+        count += len(headers)
+        assert fleet.apply_record(msgspec.structs.replace(upload, headers=headers))
+    assert resolve_updates(fleet, 1) is None
+    assert (count, fleet.state.updates.pending_count) == (80_000, 0)
 
 
 def test_defect_in_the_gate_ends_the_trial_and_keeps_the_version(monkeypatch):

@@ -18,6 +18,8 @@ _NonNegative = Annotated[float, msgspec.Meta(ge=0, le=sys.float_info.max)]
 
 # Nine bytes per update keep a publication record under etcd's limit of 1.5 MiB.
 MAX_UPDATES_PER_VERSION = 140_000
+# An update from a probe takes up to sixteen, so this many always fit.
+MAX_PROBE_UPDATES_PER_VERSION = 80_000
 
 
 class _Section(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
@@ -96,7 +98,7 @@ class Settings(_Section, frozen=True):
     # An update with a larger Euclidean norm is refused.
     max_update_norm: Annotated[float, msgspec.Meta(gt=0, le=1e30)] = 1e6
     # The least time between versions, whatever the policy asks for. A pause, or 140,000 pending
-    # updates, which fill a version, publish at once.
+    # updates (80,000 with probes), which fill a version, publish at once.
     minimum_interval_seconds: _NonNegative = 1.0
     # The longest time for which a pending update waits for a version.
     maximum_interval_seconds: _Positive = 3600.0

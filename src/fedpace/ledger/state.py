@@ -35,7 +35,7 @@ from fedpace.ledger.records import (
 from fedpace.ledger.rounding_trial import RoundingTrial
 from fedpace.ledger.runs import RunHistory
 from fedpace.ledger.seal_pages import get_last_seal
-from fedpace.ledger.settings import MAX_UPDATES_PER_VERSION, Settings
+from fedpace.ledger.settings import MAX_PROBE_UPDATES_PER_VERSION, MAX_UPDATES_PER_VERSION, Settings
 from fedpace.ledger.timeline.state import EventKind, Timeline
 from fedpace.ledger.updates import UPDATE_DTYPE, UpdateTable
 from fedpace.model.encoding import Encoding, get_payload_length
@@ -297,9 +297,19 @@ class LedgerState:
                     return seconds, last_seconds
         return last_seconds, last_seconds
 
+    def _is_version_full(self) -> bool:
+        """An update that does not fit the record would wait for a second interval."""
+        if (pending_count := self.updates.pending_count) < MAX_PROBE_UPDATES_PER_VERSION:
+            return False
+        metadata = self.metadata
+        return pending_count >= MAX_UPDATES_PER_VERSION or any(
+            entry.probe and version >= metadata.minimum_base_version
+            for version, entry in reversed(metadata.versions.items())
+        )
+
     def _get_paced_time(self) -> float:
         entry, pending_count = self.get_current_entry(), self.updates.pending_count
-        if pending_count >= MAX_UPDATES_PER_VERSION or (pending_count and self.metadata.is_paused):
+        if self._is_version_full() or (pending_count and self.metadata.is_paused):
             return entry.time_seconds
         if pending_count and self.metadata.serving.is_probe_complete(entry.probe):
             return entry.time_seconds + self.metadata.settings.minimum_interval_seconds
