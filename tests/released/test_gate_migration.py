@@ -3,10 +3,12 @@
 import hashlib
 
 import msgspec
+import pytest
 
 from fedpace.ledger import records
 from fedpace.ledger.snapshot import encode_snapshot
 from fedpace.released.gate.state import Gate
+from fedpace.serving import requests
 from tests.support.validation import GateDriver, create_validators, replay_log
 
 FLEET = create_validators(200, cohort="urban") + create_validators(40, "slow", latency_seconds=400)
@@ -23,9 +25,11 @@ def run_format_3():
     return driver
 
 
-def upgrade_format(driver):
+def upgrade_format(driver, format_version=4):
     metadata = driver.metadata
-    record = records.UpgradeRecord(metadata.control_epoch, metadata.settings, format_version=4)
+    record = records.UpgradeRecord(
+        metadata.control_epoch, metadata.settings, format_version=format_version
+    )
     assert driver.apply_record(record)
 
 
@@ -58,3 +62,29 @@ def test_candidate_of_an_open_trial_gets_another_after_the_upgrade():
     driver.run_fleet(1800)
     assert [item.reason for item in driver.gate.decisions] == ["cancelled", "accepted"]
     assert driver.served_versions == [0, 1]
+
+
+@pytest.mark.parametrize("formats", [(3, 5), (3, 4, 5), (4, 5)])
+@pytest.mark.parametrize("loss_ratio", [1.2, 0.8])
+@pytest.mark.parametrize("has_probe_result", [False, True])
+def test_upgrade_keeps_the_refusal_of_validators_that_then_fall_silent(
+    formats, loss_ratio, has_probe_result
+):
+    driver = GateDriver(
+        FLEET[:200], lambda _, version: loss_ratio**version, format_version=formats[0]
+    )
+    driver.run_fleet(3600, version_seconds=120)
+    for format_version in formats[1:-1]:
+        upgrade_format(driver, format_version)
+    if has_probe_result and driver.metadata.format_version == 4:
+        gate = driver.metadata.serving
+        reason, evidence = records.DecisionReason.NOT_BETTER, records.Evidence.PROBES
+        gate.decisions.append(
+            msgspec.structs.replace(gate.decisions[-1], reason=reason, evidence=evidence)
+        )
+        gate.has_found_harm = False
+    upgrade_format(driver, 5)
+    # The first trial of probes clears `has_found_harm`.
+    gate = driver.metadata.serving
+    gate.has_found_harm, gate.silence_seconds = False, 1e9
+    assert requests.has_validators(driver.metadata) == (loss_ratio > 1)

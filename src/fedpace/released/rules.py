@@ -17,7 +17,7 @@ from fedpace.ledger.updates import UpdateNumbers
 from fedpace.released import clock_rules
 from fedpace.released.gate import evaluations
 from fedpace.released.gate import machine as validation
-from fedpace.released.gate.migration import migrate_gate
+from fedpace.released.gate.migration import derive_validators_refusal, migrate_gate
 from fedpace.released.gate.requests import should_log_request
 from fedpace.released.timeline import add_held_losses
 from fedpace.serving.step_inputs import StepInputs
@@ -28,6 +28,10 @@ class Format4Rules(Rules):
 
     def compute_max_usage_age(self, metadata: Metadata) -> float:
         return MIN_MONTH_SECONDS
+
+    def migrate_state(self, metadata: Metadata, format_version: int) -> None:
+        if format_version >= 5:
+            derive_validators_refusal(metadata)
 
 
 class Format3Rules(Format4Rules):
@@ -99,6 +103,7 @@ class Format3Rules(Format4Rules):
     def migrate_state(self, metadata: Metadata, format_version: int) -> None:
         if format_version >= 4:
             migrate_gate(metadata)
+        super().migrate_state(metadata, format_version)
 
     def observe_settings(self, state: LedgerState, previous_settings: Settings) -> None:
         evaluations.apply_settings(state.metadata, previous_settings.evaluation)
