@@ -6,11 +6,16 @@ import re
 import shutil
 from contextlib import closing
 
+import msgspec
 import pytest
 
 from fedpace.deployment.connection import load_connection
+from fedpace.deployment.later_revocations import read_later_revocations
 from fedpace.deployment.launcher import LocalCluster
 from fedpace.deployment.revocation import revoke_tokens
+from fedpace.extents.names import parse_file_name
+from fedpace.history.export import open_export
+from fedpace.history.export_contents import read_importable_state
 from fedpace.ledger.records import CredentialsRecord
 from fedpace.protocol.tokens import Role
 from tests.support.installations import copy_admin_directory, run_fedpace, send_request
@@ -323,18 +328,18 @@ _NO_EVIDENCE = pytest.mark.xfail(
 )
 
 
-@pytest.mark.timeout(300)
-@pytest.mark.parametrize(
-    "evidence", ["running nodes", "archive", pytest.param("none", marks=_NO_EVIDENCE)]
-)
-def test_recovery_keeps_another_operators_revocation(start_cluster, tmp_path, evidence):
+def start_archived_cluster(start_cluster, tmp_path):
     (archive := tmp_path / "archive").mkdir()
     settings = [*IMMEDIATE_PUBLICATION, "seal_bytes=1024", f"retention.archive_url={archive}"]
-    cluster = start_cluster(settings=settings)
-    token = cluster.connection.get_device_token("a")
-    run_fedpace("export", cluster.directory, tmp_path / "backup")
-    record = CredentialsRecord(minimum_generations={"device:a": 1})
+    return start_cluster(settings=settings)
+
+
+def revoke_as_another_operator(cluster, subjects=("device:a",), *, waits_for_archive=False):
+    """Change only the ledger, and not the cluster's `admin/`."""
+    record = CredentialsRecord(minimum_generations=dict.fromkeys(subjects, 1))
     call_admin(cluster.connection, lambda client: client.commit_record(record))
+    if not waits_for_archive:
+        return
     sequence = call_admin(cluster.connection, lambda client: client.get_metadata()).sequence
 
     def upload_and_check_archive():
@@ -342,14 +347,61 @@ def test_recovery_keeps_another_operators_revocation(start_cluster, tmp_path, ev
         metadata = call_admin(cluster.connection, lambda client: client.get_metadata())
         return metadata.archived_sequences.get("*", 0) >= sequence
 
-    if evidence == "archive":
-        wait_until(upload_and_check_archive)
-    if evidence != "running nodes":
-        cluster.stop_nodes()
-    options = ["--base-port", 0, "--next-version=100000", "--credentials-from", cluster.directory]
-    options += ["--keep-archive"] * (evidence == "archive")
+    wait_until(upload_and_check_archive)
+
+
+def check_recovered_revocation(cluster, tmp_path, token, *options):
+    options += "--base-port", 0, "--next-version=100000", "--credentials-from", cluster.directory
     run_fedpace("import", tmp_path / "backup", tmp_path / "new", *options)
     with LocalCluster(tmp_path / "new") as restored:
         if (status := get_status(restored, token)) != 401:
             raise RevocationLostError(f"status={status}, expected 401")
         assert get_status(restored, restored.connection.get_device_token("a")) == 200
+
+
+@pytest.mark.timeout(300)
+@pytest.mark.parametrize(
+    "evidence",
+    ["running nodes", "refusing nodes", "archive", pytest.param("none", marks=_NO_EVIDENCE)],
+)
+def test_recovery_keeps_another_operators_revocation(start_cluster, tmp_path, evidence):
+    cluster = start_archived_cluster(start_cluster, tmp_path)
+    token = cluster.connection.get_device_token("a")
+    run_fedpace("export", cluster.directory, tmp_path / "backup")
+    subjects = ["device:a", *["administrator:default"] * (evidence == "refusing nodes")]
+    revoke_as_another_operator(cluster, subjects, waits_for_archive=evidence == "archive")
+    if evidence in ("archive", "none"):
+        cluster.stop_nodes()
+    check_recovered_revocation(
+        cluster, tmp_path, token, *["--keep-archive"] * (evidence == "archive")
+    )
+
+
+@pytest.mark.timeout(300)
+def test_recovery_from_the_export_of_a_move_keeps_later_revocations(start_cluster, tmp_path):
+    cluster = start_archived_cluster(start_cluster, tmp_path)
+    token = cluster.connection.get_device_token("a")
+    run_fedpace("pause", cluster.directory, "--yes")
+    run_fedpace("export", cluster.directory, tmp_path / "backup")
+    cluster.stop_nodes()
+    options = ["--base-port", 0, "--keep-version", "--credentials-from", cluster.directory]
+    run_fedpace("import", tmp_path / "backup", tmp_path / "moved", *options, "--keep-archive")
+    with LocalCluster(tmp_path / "moved") as moved:
+        run_fedpace("resume", moved.directory)
+        revoke_as_another_operator(moved, waits_for_archive=True)
+    check_recovered_revocation(moved, tmp_path, token, "--keep-archive")
+
+
+@pytest.mark.timeout(300)
+async def test_seal_of_a_node_that_started_earlier_has_later_revocations(start_cluster, tmp_path):
+    """After a failover, the publisher can have a lower incarnation than the export's writer."""
+    cluster = await asyncio.to_thread(start_archived_cluster, start_cluster, tmp_path)
+    await asyncio.to_thread(run_fedpace, "export", cluster.directory, tmp_path / "backup")
+    await asyncio.to_thread(revoke_as_another_operator, cluster, waits_for_archive=True)
+    metadata = (await read_importable_state(open_export(tmp_path / "backup"))).metadata
+    snapshot = (seal := metadata.get_last_seal()).snapshot
+    name = parse_file_name(snapshot.file_name)._replace(writer="node2", incarnation=10**6)
+    snapshot = msgspec.structs.replace(snapshot, file_name=str(name))
+    metadata.seals[-1] = msgspec.structs.replace(seal, snapshot=snapshot)
+    revocations = await read_later_revocations(metadata, None, pytest.fail, reads_archive=True)
+    assert revocations.minimum_generations["device:a"] == 1

@@ -8,23 +8,30 @@ from collections.abc import Callable
 
 from fedpace.deployment.connection import Connection
 from fedpace.deployment.credentials import merge_token_states
-from fedpace.deployment.sources import create_admin_client
+from fedpace.deployment.sources import call_with_valid_token, create_admin_client
 from fedpace.errors import FedpaceError
 from fedpace.ledger.records import CredentialsRecord
 from fedpace.ledger.state import Metadata
-from fedpace.server.stale_data.archived_state import read_archived_metadata
+from fedpace.server.stale_data.archived_state import iterate_archived_metadata
 
 _ARCHIVE_TIMEOUT_SECONDS = 120.0
 
 
-async def read_running_metadata(old: Connection) -> Metadata | None:
+async def read_running_metadata(
+    old: Connection, report_failure: Callable[[str], None]
+) -> Metadata | None:
     """Return None if the old installation does not answer."""
+
+    async def read_metadata(token: str | None) -> Metadata:
+        async with create_admin_client(old, token=token) as client:
+            return await client.get_metadata()
+
     if not old.is_any_node_listening():
         return None
     try:
-        async with create_admin_client(old) as client:
-            return await client.get_metadata()
-    except FedpaceError:
+        return await call_with_valid_token(old, read_metadata)
+    except FedpaceError as error:
+        report_failure(_describe_failure("running nodes'", error))
         return None
 
 
@@ -35,21 +42,34 @@ async def read_later_revocations(
     *,
     reads_archive: bool,
 ) -> CredentialsRecord:
-    """Return those of the `running` installation, or else of the archive's newest snapshot."""
-    later = running
-    if later is None and reads_archive:
+    """Return those of the `running` installation, or else of every history in the archive.
+
+    The generations only increase, so the snapshots are merged instead of ordered.
+    """
+    if running is not None and _has_same_credentials(running, exported):
+        return merge_token_states([running])
+    revocations = CredentialsRecord()
+    if reads_archive:
         try:
             async with asyncio.timeout(_ARCHIVE_TIMEOUT_SECONDS):
-                later = await read_archived_metadata(exported, exported.get_last_seal())
+                async for later in iterate_archived_metadata(exported, exported.get_last_seal()):
+                    if _has_same_credentials(later, exported):
+                        revocations = merge_token_states([revocations, later])
         except (FedpaceError, TimeoutError) as error:
-            report_failure(
-                "The archive's later revocations could not be read, so repeat any that another "
-                f"operator made after the export: {str(error) or 'it did not answer'}"
-            )
-    # The generations of another installation or root secret mean nothing here.
-    if later is None or (later.installation_id, later.root_key_time_seconds) != (
-        exported.installation_id,
-        exported.root_key_time_seconds,
-    ):
-        return CredentialsRecord()
-    return merge_token_states([later])
+            report_failure(_describe_failure("archive's", error))
+    return revocations
+
+
+def _has_same_credentials(first: Metadata, second: Metadata) -> bool:
+    """The generations of another installation or root secret mean nothing here."""
+    return (first.installation_id, first.root_key_time_seconds) == (
+        second.installation_id,
+        second.root_key_time_seconds,
+    )
+
+
+def _describe_failure(source: str, error: Exception) -> str:
+    return (
+        f"The {source} later revocations could not be read, so repeat any that another operator "
+        f"made after the export: {str(error) or 'it did not answer'}"
+    )

@@ -83,7 +83,8 @@ def import_installation(
     if keep_version and credentials_from is not None:
         _check_serving_change(state, load_connection(credentials_from).admin_directory)
     old = None if credentials_from is None else load_connection(credentials_from)
-    running = None if old is None else asyncio.run(read_running_metadata(old))
+    notices = list[str]()
+    running = None if old is None else asyncio.run(read_running_metadata(old, notices.append))
     if keep_version and running is not None:
         _check_running_source(state, running)
     if len(state.members) > 1 and layout.node_count is None and not layout.hosts:
@@ -95,7 +96,7 @@ def import_installation(
     has_policy_state, missing_extents, start_seal = asyncio.run(
         check_export(source, state, allow_missing=allow_missing)
     )
-    records, notices, replay_start = list(source.history.records), list[str](), None
+    records, replay_start = list(source.history.records), None
     reads_archive = keep_archive and not keep_version and credentials_from is not None
     later_revocations = asyncio.run(
         read_later_revocations(state.metadata, running, notices.append, reads_archive=reads_archive)

@@ -7,6 +7,7 @@ import shlex
 import sys
 from collections.abc import Callable, Iterator, Sequence
 from dataclasses import dataclass, field
+from functools import partial
 from pathlib import Path
 
 from fedpace.deployment.connection import Connection
@@ -22,11 +23,10 @@ from fedpace.deployment.credentials import (
 )
 from fedpace.deployment.link_records import get_linked_models
 from fedpace.deployment.links import link_installations, load_group, load_linked_connection
-from fedpace.deployment.sources import create_admin_client
+from fedpace.deployment.sources import call_with_valid_token, create_admin_client
 from fedpace.deployment.version_check import check_node_position
 from fedpace.errors import FedpaceError, InputError, UnavailableError
 from fedpace.ledger.records import CredentialsRecord
-from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.protocol.tokens import (
     REVOCATION_PREFIX,
     Role,
@@ -130,7 +130,9 @@ def refresh_token_state(connection: Connection) -> str | None:
     if not connection.is_any_node_listening():
         return "no node is listening"
     try:
-        asyncio.run(_synchronize_with_valid_token(_Group({}), connection, connection.issuer.state))
+        state = connection.issuer.state
+        synchronize = partial(_synchronize_installation, _Group({}), connection, state)
+        asyncio.run(call_with_valid_token(connection, synchronize))
     except (FedpaceError, OSError) as error:
         return str(error)
     return None
@@ -143,24 +145,12 @@ async def _synchronize_group(group: _Group, state: CredentialsRecord) -> Credent
         for path, member in group.members.items():
             if path not in group.failures:
                 try:
-                    state = await _synchronize_with_valid_token(group, member, state)
+                    synchronize = partial(_synchronize_installation, group, member, state)
+                    state = await call_with_valid_token(member, synchronize)
                 except (FedpaceError, OSError) as error:
                     group.failures[path] = error
         if state == previous_state:
             return state
-
-
-async def _synchronize_with_valid_token(
-    group: _Group, connection: Connection, change: CredentialsRecord
-) -> CredentialsRecord:
-    """If another operator has revoked `admin.token`, the root secret issues one for this call."""
-    try:
-        return await _synchronize_installation(group, connection, change, None)
-    except RefusedError as error:
-        if error.reason != Reason.UNAUTHENTICATED or (issuer := connection.find_issuer()) is None:
-            raise
-    token = issuer.issue_token(Role.ADMINISTRATOR, f"refresh-{secrets.token_hex(8)}")
-    return await _synchronize_installation(group, connection, change, token)
 
 
 async def _synchronize_installation(

@@ -1,6 +1,7 @@
 """Opens the clients and the history of a directory: a running installation, or an export."""
 
 import asyncio
+import secrets
 import sys
 from collections.abc import AsyncIterator, Awaitable, Callable
 from contextlib import asynccontextmanager
@@ -15,6 +16,7 @@ from fedpace.deployment.version_check import check_node_version
 from fedpace.history.export import is_export, open_export
 from fedpace.history.reader import History, HistorySource
 from fedpace.protocol.admin_messages import HistoryPurpose
+from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.protocol.tokens import Role
 
 _Result = TypeVar("_Result")
@@ -28,6 +30,18 @@ def create_admin_client(
     return AdminClient(
         connection.urls, connection.model_name, token, ssl_context=connection.operator_ssl_context
     )
+
+
+async def call_with_valid_token(
+    connection: Connection, call: Callable[[str | None], Awaitable[_Result]]
+) -> _Result:
+    """If another operator has revoked `admin.token`, the root secret issues one for this call."""
+    try:
+        return await call(None)
+    except RefusedError as error:
+        if error.reason != Reason.UNAUTHENTICATED or (issuer := connection.find_issuer()) is None:
+            raise
+    return await call(issuer.issue_token(Role.ADMINISTRATOR, f"refresh-{secrets.token_hex(8)}"))
 
 
 def create_gateway_client(
