@@ -6,10 +6,28 @@
 
 **Cause.** Its refusals made every trial suspicious, and therefore large, and the budget delayed the next one in proportion.
 
-**Fix.** In a fleet of up to 64, a device is no evidence once it has failed on the served weights without any upload since their version. Its next upload ends that. Validations already omit a report that fails for both models.
+**First fix.** In a fleet of up to 64, a device was no evidence once it had failed on the served weights without any upload since their version. Another independent tester (a model) saw the original case fail in 1 of 4 runs, and a device that breaks after some uploads in 2 of 3. While version 0 was served, any earlier upload prevented the mark, and so the first trial never ended. A device that omits its loss, or reports a huge one, had the same effect and no rule.
 
-**Limit.** In a larger fleet, such devices count as random failures, and enlarge the trials if they have over about 1% of the jobs.
+**Fix** (format 5). `serving/broken_devices.py` counts each device's consecutive failures of any of these kinds, in fleets of up to 256. Two of them, of which one is a probe of the served weights, make the device no evidence until its next good update. Once a job has failed at random, two such probes are needed. A trial that such a device may be holding sends its next 48 probes to the served arm.
 
-**Test.** `test_device_that_fails_on_any_weights_enlarges_no_later_trial`.
+The cells are the mean and the longest hours until the trained model is served, over 12 seeds, each with another broken device. A run ends at 24. A healthy fleet of 12 takes 5.9 and 7.0 hours, and one of 40 takes 2.3 and 3.2.
 
-**Still open.** Another independent tester (a model) saw the original case fail in 1 of 4 runs, and a device that breaks after some uploads in 2 of 3. Such a device is marked only by a refusal in the served arm, and only once the served version is newer than its last upload. In memory, four seeds reached the target after 6.4 to 13.8 hours, against 4.8 to 5.4. No fix was tried. `test_device_that_breaks_after_some_uploads_delays_no_gain` is an expected failure.
+| Devices, broken ones, failure from version 10 | Before | Without the further served probes | After |
+|---|---|---|---|
+| 12, 1, refused | 13.0, 24 | 7.0, 14.2 | 6.0, 11.8 |
+| 12, 1, no loss | 14.2, 24 | 8.0, 13.4 | 7.4, 9.7 |
+| 12, 1, a loss of 10^9 | 16.4, 24 | | 6.9, 9.5 |
+| 12, 3, refused | 18.1, 24 | | 9.3, 17.2 |
+| 40, 6 or 7, refused | 8.1, 14.7 | | 5.4, 7.8 |
+| 200, 20, refused | 1.5, 6.6 | | The same |
+
+The longest run with one device had an hourly one. Until it has had a probe of the served weights, it looks like a device that the candidate harms.
+
+**Failed attempts.**
+
+- Awaiting the served probe of any failing device, for up to three probes per device of the fleet, took one fleet of 80 from 3.2 to 7.8 hours. The test of shares would have ended sooner.
+- Omitting each of 20 broken devices as soon as it was known took 5.9 hours instead of 1.5. That clears the served arm, while the unknown ones still fail in the candidate's. With over four failing devices, none is omitted until all are known.
+
+**Harm.** Of 72 runs in six small fleets whose candidates fail on one or more devices, 9 served such weights before, and 8 after. Those 8 have one harmed device of 12, which is at the test's limit of 7.5%. The second figure includes the count of lost jobs, which was added meanwhile.
+
+**Test.** `tests/serving/test_broken_devices.py`.

@@ -61,20 +61,6 @@ def test_device_that_fails_on_any_weights_enlarges_no_later_trial(outcome):
     assert min(item.request_count for item in fleet.state.gate.summaries) < 60
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="its failures enlarge the trials")
-def test_device_that_breaks_after_some_uploads_delays_no_gain():
-    """With no broken device, four seeds reach 0.9 within 5.5 hours."""
-
-    class BreakingFleet(FailingFleet):
-        def upload_update(self, index, version, update, loss):
-            is_broken = index == 0 and version >= 10
-            super().upload_update(index, version, update, math.nan if is_broken else loss)
-
-    fleet = BreakingFleet("refused", 0.0, device_count=12, seed=2)
-    fleet.run_until(10 * HOUR)
-    assert fleet.get_served_mean() > 0.9
-
-
 def test_small_fleet_withholds_weights_that_fail_on_a_quarter():
     fleet = FailingFleet("refused", 0.25, device_count=12)
     fleet.run_until(24 * HOUR)

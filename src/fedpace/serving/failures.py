@@ -36,7 +36,6 @@ _LOST_COUNT = 3  # Every fleet loses some jobs, so fewer are not suspicious.
 _WORSE_COUNT = 6  # By chance, so many are all in one of two arms in 1 of 64 trials.
 _BASELINE_COUNT, _SERVED_WINDOW_COUNT, _JOB_WINDOW_COUNT = 40, 1024, 256
 _LATEST_JOB_COUNT, _RISE_NORMAL_VALUE = 64, 2.3  # Of `FailureHistory.latest_jobs`.
-_SMALL_FLEET_COUNT = 64
 _MAX_REFUSAL_COUNT = 64  # In that window. Further ones are not logged, which bounds the records.
 
 
@@ -180,14 +179,6 @@ def record_tracked_job(gate: ServingGate, *, is_lost: bool) -> None:
     if len(history.latest_jobs) >= _LATEST_JOB_COUNT and not _has_lost_share_risen(history):
         record_jobs(gate, FailureKind.LOST_PROBE, count_true(history.latest_jobs[:1]))
     history.latest_jobs = [*history.latest_jobs[1 - _LATEST_JOB_COUNT :], is_lost]
-
-
-def record_broken_device(gate: ServingGate, device_id: str, version: int) -> None:
-    """A device that fails on any weights is no evidence, but a large share of a small fleet."""
-    if gate.device_count <= _SMALL_FLEET_COUNT and len(gate.broken_devices) < _SMALL_FLEET_COUNT:
-        gate.broken_devices[device_id] = version
-        if (history := gate.failures.get(FailureKind.FAILED_PROBE)) is not None:
-            history.jobs = 0.0, 0.0  # They include its failures.
 
 
 def can_count_refusal(gate: ServingGate) -> bool:

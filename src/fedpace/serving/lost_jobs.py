@@ -11,6 +11,7 @@ import numpy as np
 from fedpace.ledger.records import Evidence, JobRecord
 from fedpace.ledger.state import LedgerState
 from fedpace.serving import failures
+from fedpace.serving.broken_devices import is_refused_on_any_weights
 from fedpace.serving.census import panel
 from fedpace.serving.census.state import Trait
 from fedpace.serving.state import ServingGate, get_probe_key
@@ -35,7 +36,7 @@ def should_track_job(state: LedgerState, record: JobRecord) -> bool:
         not is_job_sampled(gate, record.device_id, record.base_version)
         or len(gate.tracked_jobs) >= _MAX_JOB_COUNT
         or record.device_id in gate.tracked_jobs
-        or record.device_id in gate.broken_devices
+        or is_refused_on_any_weights(gate, record.device_id)
     ):
         return False
     entry = state.find_shared_entry(record.base_version)

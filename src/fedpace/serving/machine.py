@@ -20,6 +20,7 @@ from fedpace.ledger.settings import Settings
 from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.ledger.updates import RESOLUTION_DTYPE, Outcome, get_role_norms
 from fedpace.serving import (
+    broken_devices,
     budget,
     failures,
     groups,
@@ -36,7 +37,6 @@ from fedpace.serving.hook import has_valid_verdict, record_evaluation
 from fedpace.serving.state import (
     INITIAL_STRICTNESS,
     MAX_STRICTNESS,
-    SERVED_ARM,
     Candidate,
     Comparison,
     FailureKind,
@@ -198,18 +198,12 @@ def apply_job(state: LedgerState, record: JobRecord) -> bool:
 def _record_refusal(state: LedgerState, record: JobRecord) -> None:
     if (invitation := requests.find_unanswered_probe(state, record)) is not None:
         invitation.is_refused = invitation.is_lost = True
-        device, gate = state.find_device(record.device_id), state.metadata.serving
-        has_uploaded = device is not None and device.history.base_version >= state.inference_version
-        if (
-            invitation.arm == SERVED_ARM
-            and not has_uploaded
-            and record.device_id not in gate.broken_devices
-        ):
-            failures.record_broken_device(gate, record.device_id, invitation.version)
     else:
         state.metadata.serving.tracked_jobs.pop(record.device_id, None)
         count = failures.FailureCount(1, 1)
         failures.record_jobs(state.metadata.serving, FailureKind.FAILED_PROBE, count)
+    arm = invitation.arm if invitation else None
+    broken_devices.record_refusal(state.metadata.serving, record.device_id, arm)
 
 
 def apply_request(state: LedgerState, record: ValidationRequestRecord) -> bool:
@@ -305,9 +299,6 @@ def _record_updates(state: LedgerState, record: PublicationRecord, rows: Rows) -
     if not requests.can_probe(state.metadata):
         gate.usual_losses, gate.recent_losses, gate.loss_level = {}, [], LossLevel()
         return
-    for device_id, version in list(gate.broken_devices.items()):
-        if (device := state.find_device(device_id)) and device.history.base_version >= version:
-            del gate.broken_devices[device_id]
     applied = rows.compress(
         np.frombuffer(record.resolutions, RESOLUTION_DTYPE)["outcome"] == Outcome.APPLIED.value
     )
@@ -323,9 +314,12 @@ def _record_updates(state: LedgerState, record: PublicationRecord, rows: Rows) -
         is_charged[_record_probes(state, applied, record.probe_slopes)] = False
     budget.charge_updates(gate, int(is_counted.sum()), int(is_charged.sum()))
     has_loss = np.isfinite(applied["training_loss"])
-    reported = applied[~is_probe & has_loss]
+    is_ordinary = ~is_probe
     if not is_format_4(state.metadata):
-        _record_missing_losses(gate, applied["device_index"][~is_probe & ~has_loss], len(reported))
+        is_ordinary &= ~broken_devices.record_updates(state, applied)
+        indexes = applied["device_index"][is_ordinary & ~has_loss]
+        _record_missing_losses(gate, indexes, int(is_ordinary.sum()) - len(indexes))
+    reported = applied[is_ordinary & has_loss]
     reports = reported[["base_version", "delay_seconds", "training_loss"]].tolist()
     loss_review.record_reports(state.metadata, reports)
     if len(state.devices) > _MAX_USUAL_LOSS_COUNT:

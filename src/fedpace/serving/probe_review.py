@@ -16,6 +16,7 @@ from fedpace.serving.arms import (
     have_norms_fallen,
     list_losses,
 )
+from fedpace.serving.broken_devices import is_failure_expected, needs_served_probes
 from fedpace.serving.budget import are_probes_cheap, compute_round_trip_count
 from fedpace.serving.estimates import (
     LossChange,
@@ -104,7 +105,8 @@ class ProbeReviewer(Reviewer):
         count = compute_round_trip_count(gate, trial, self._get_round_trip_seconds())
         review.request_limit = max(review.request_limit, min(count, trial.max_request_count))
         if are_slow_devices_known(gate, fleet):
-            review.awaited_arms = list_arms_without_slow_devices(trial, fleet, self._now_seconds)
+            arms = list_arms_without_slow_devices(trial, fleet, self._now_seconds)
+            review.awaited_arms = sorted({*review.awaited_arms, *arms})
 
     def _get_round_trip_seconds(self) -> float:
         """While first jobs are still running, the fleet's age is a lower bound."""
@@ -155,14 +157,17 @@ class ProbeReviewer(Reviewer):
         elif not any(test.is_unexplained for test in tests):
             return reason
         review.is_held_by_failures = True
+        if needs_served_probes(self._gate, self._trial):
+            review.awaited_arms = [SERVED_ARM]
+            return None
         # The requests that are still open may suffice.
         if not self._sample.is_settled and not self._are_requests_overdue():
             return None
         return None if self._request_more(_FAILURE_GROWTH_RATIO) else DecisionReason.NOT_BETTER
 
     def _compare_failures(self) -> dict[FailureKind, FailureTest]:
-        broken_devices, items = self._gate.broken_devices, self._trial.invitations.values()
-        invitations = [item for item in items if item.device_id not in broken_devices]
+        items = self._trial.invitations.values()
+        invitations = [item for item in items if not is_failure_expected(self._gate, item)]
         end_seconds = find_first_pending_seconds(self._trial, self._fleet, self._now_seconds)
         served, candidate = (
             count_probe_failures([item for item in invitations if item.arm == arm], end_seconds)

@@ -12,6 +12,7 @@ from fedpace.ledger.records import Evidence, JobRecord
 from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.policy.registry import DEFAULT_NAMES
 from fedpace.serving import failures, groups, lost_jobs
+from fedpace.serving.broken_devices import is_refused_on_any_weights
 from fedpace.serving.census import coverage, panel
 from fedpace.serving.census.state import Trait
 from fedpace.serving.departures import has_check_in_drop, list_label_groups
@@ -221,7 +222,7 @@ def _should_log_refusal(state: LedgerState, record: JobRecord) -> bool:
         return False
     if find_unanswered_probe(state, record) is not None:
         return True
-    if record.device_id in gate.broken_devices:
+    if is_refused_on_any_weights(gate, record.device_id):
         return False
     entry = state.find_shared_entry(record.base_version)
     is_ordinary = (

@@ -227,6 +227,14 @@ class FailureHistory(StoredState):
     latest_jobs: list[bool] = []  # Whether each was lost. `jobs` then counts the earlier ones.
 
 
+class FailureStreak(StoredState, array_like=True):
+    """A device's consecutive failed jobs; see `broken_devices.py`."""
+
+    job_count: int = 0
+    served_count: int = 0  # Of the probes of the served weights among them.
+    is_refused: bool = False  # The last of those probes was refused, and did not only lack a loss.
+
+
 class ClaimedGain(NamedTuple):
     served_loss: float
     candidate_loss: float
@@ -283,8 +291,8 @@ class ServingGate(GateBase):
     # The equal or outlying gains of accepted trials; see `constant_reports.py`.
     accepted_constants: list[ClaimedGain] = []
     failures: dict[FailureKind, FailureHistory] = {}
-    # By device_id: the version on which it failed with the served weights, until it uploads again.
-    broken_devices: dict[str, int] = {}
+    failure_streaks: dict[int, FailureStreak] = {}  # By the first half of the device's key.
+    has_random_failures: bool = False  # An ordinary update has ended a streak.
     # For `lost_jobs.py`: the start and the version by device_id, and the share of jobs to sample.
     tracked_jobs: dict[str, tuple[float, int]] = {}
     tracked_share: float = 0.0

@@ -230,7 +230,7 @@ def restart_gate(metadata: Metadata, regressions: Regressions | None = None) -> 
     if regressions is None:
         gate.has_found_harm, gate.loss_excess = False, 0.0
         gate.have_validators_refused, gate.accepted_constants = False, []
-        gate.failures, gate.broken_devices = {}, {}
+        gate.failures, gate.failure_streaks, gate.has_random_failures = {}, {}, False
         for history in gate.groups.values():
             history.changes.clear()
         groups.reset_accepted_changes(gate)
