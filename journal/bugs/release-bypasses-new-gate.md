@@ -10,6 +10,6 @@
 
 **Rejected, by reasoning only.** Letting the new hook score the release. The evaluator scores only the newest version, and the next release follows anyway.
 
-**Cost.** Setting a hook aborts a release in progress. The upgrade drops a waiting version. It infers a release's approval from its scores and the last 200 trials, so a version that an operator chose can be aborted once, under a hook or without stage reports.
+**Cost.** Setting a hook aborts a release in progress. The upgrade drops a waiting version. It infers a release's approval from the last 2,000 evaluations and 200 trials, so an older version, or one that an operator chose, can be aborted once, under a hook or without stage reports.
 
 **Test.** The first five tests of `tests/rollout/test_waiting_versions.py`, and `tests/rollout/test_command_pairs.py`.

@@ -2,6 +2,7 @@
 
 import numpy as np
 import pytest
+from msgspec.structs import replace
 
 from fedpace.ledger import records
 from fedpace.server.publication.upgrader import build_upgrade_record
@@ -14,6 +15,7 @@ from tests.support.stages import STAGE_SECONDS, apply_due_record, collect_report
 from tests.support.validation import GateDriver, create_validators, replay_log
 
 HOOK = "evaluation.hook=tests.support.hooks:measure_distance"
+OTHER_HOOK = "evaluation.hook=math:fabs"
 GATE_STARTS = [HOOK, "validation.mode=required", "policy.name=fedpace-4"]
 
 
@@ -42,6 +44,18 @@ def test_release_does_not_advance_past_a_gate_that_has_not_seen_it(assignment, f
     if format_version == 4:
         assert coordinator.apply_record(build_upgrade_record(coordinator.state.metadata))
     assert apply_due_record(coordinator, STAGE_SECONDS) == "abort"
+
+
+@pytest.mark.parametrize(("assignment", "is_aborted"), [(HOOK, False), (OTHER_HOOK, True)])
+def test_upgrade_credits_a_release_only_to_the_hook_that_accepted_it(assignment, is_aborted):
+    coordinator = create_fleet(HOOK, "rollout.report_count=0", format_version=4)
+    metadata = coordinator.state.metadata
+    evaluation = build_evaluation(metadata, metadata.versions[1])
+    assert coordinator.apply_record(replace(evaluation, hook=metadata.settings.evaluation.hook))
+    assert apply_due_record(coordinator) == "promote"
+    change_settings(coordinator, assignment)
+    assert coordinator.apply_record(build_upgrade_record(metadata))
+    assert apply_due_record(coordinator, STAGE_SECONDS) == ("abort" if is_aborted else "promote")
 
 
 def test_release_continues_on_its_stages_reports_or_an_operators_promotion():

@@ -16,15 +16,20 @@ def build_approval(metadata: Metadata) -> Approval | None:
 
 
 def infer_approval(metadata: Metadata, offer: Offer) -> Approval:
-    """Return the approval that the scores and decisions of format 4 still show for `offer`."""
+    """Return the approval that the evaluations and decisions of format 4 still show for `offer`."""
     decisions = (item.decision for item in metadata.serving.summaries)
     evidence = [
         item.evidence
         for item in decisions
         if item.candidate_version == offer.version and item.reason == DecisionReason.ACCEPTED
     ]
-    hook = metadata.settings.evaluation.hook if offer.scores else ""
-    return Approval(hook, bool(evidence), Evidence.VALIDATION in evidence)
+    # Format 4 keeps an offer's scores after a change of the hook.
+    hooks = [
+        item.hook
+        for item in metadata.evaluations
+        if item.version == offer.version and item.is_accepted
+    ]
+    return Approval(hooks[-1] if hooks else "", bool(evidence), Evidence.VALIDATION in evidence)
 
 
 def is_approved(metadata: Metadata, offer: Offer) -> bool:

@@ -41,10 +41,10 @@ def review_release(metadata: Metadata, release: Release, now_seconds: float) -> 
         prefix = "about " * (len(release.failed_keys) == MAX_FAILED_COUNT)
         return Review("abort", f"{prefix}{failed_count:,} of its devices could not run it")
     if approvals.lacks_hook_approval(metadata, release.offer):
-        return Review("abort", "the evaluation hook in force has not accepted it")
+        return Review("abort", "no acceptance by the evaluation hook in force is on record")
     # The stage's own reports can stand in for the gate's.
     if not trial.required_count and approvals.lacks_trial_approval(metadata, release.offer):
-        return Review("abort", "the gate in force has not accepted it")
+        return Review("abort", "no acceptance by the gate in force is on record")
     is_worse = stage_trials.find_verdict(metadata, trial, now_seconds)
     explanation = _explain_trial(trial, is_decided=is_worse is not None)
     if is_worse is None:
