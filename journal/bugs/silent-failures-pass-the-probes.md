@@ -18,6 +18,8 @@
 
 - Comparing a mean over 256 jobs with its lowest earlier bound missed a tenth in 7 of 8 runs, since the earlier jobs diluted the mean.
 - Adopting a new usual share only after a decided trial left a fleet suspect for an hour, once it lost a fifth of its jobs on any weights.
+- A first trial also compared the ordinary jobs with the served arm, for weights that fail from the first step. Jobs that a gateway or an outage holds count as lost, so two healthy fleets then waited for hours, and failed their tests. Allowing for the served arm's late probes either kept that wait or lost the effect, so the rule was removed.
+- A rise of 2.3 standard errors, of any size, was often suspicious in a fleet that loses 2% of its jobs. It now takes 2.5, and 7.5% of the jobs.
 - Rejected by argument: a timeout from each device's own delay. Upload delays vary per job, so the share would rise as devices become known.
 
 **Limit.** The evidence takes two of the slow devices' round trips, and about 50 jobs. A slow growth of the share is not suspicious.

@@ -35,7 +35,7 @@ _BOUND_NORMAL_VALUE, _WORSE_NORMAL_VALUE = 2.0, 3.0
 _LOST_COUNT = 3  # Every fleet loses some jobs, so fewer are not suspicious.
 _WORSE_COUNT = 6  # By chance, so many are all in one of two arms in 1 of 64 trials.
 _BASELINE_COUNT, _SERVED_WINDOW_COUNT, _JOB_WINDOW_COUNT = 40, 1024, 256
-_LATEST_JOB_COUNT, _RISE_NORMAL_VALUE = 64, 2.3  # Of `FailureHistory.latest_jobs`.
+_LATEST_JOB_COUNT, _RISE_NORMAL_VALUE = 64, 2.5  # Of `FailureHistory.latest_jobs`.
 _MAX_REFUSAL_COUNT = 64  # In that window. Further ones are not logged, which bounds the records.
 
 
@@ -212,12 +212,9 @@ def _is_suspect(kind: FailureKind, history: FailureHistory, served: FailureCount
 def _has_lost_surplus(
     history: FailureHistory, served: FailureCount, candidate: FailureCount
 ) -> bool:
-    counts = [candidate]
-    if not history.served[1]:  # The ordinary jobs may have failed from the start.
-        counts.append(candidate.add_count(count_true(history.latest_jobs)))
-    return (candidate.failed_count > 0 and _has_lost_share_risen(history, candidate)) or any(
-        count.failed_count >= _LOST_COUNT and _is_share_higher(count, served, _LOST_NORMAL_VALUE)
-        for count in counts
+    return (candidate.failed_count > 0 and _has_lost_share_risen(history, candidate)) or (
+        candidate.failed_count >= _LOST_COUNT
+        and _is_share_higher(candidate, served, _LOST_NORMAL_VALUE)
     )
 
 
@@ -227,8 +224,10 @@ def _has_lost_share_risen(history: FailureHistory, probes: FailureCount = _NO_JO
     for length in (_LATEST_JOB_COUNT // 2, _LATEST_JOB_COUNT):
         latest = count_true(flags[-length:]).add_count(probes)
         earlier = FailureCount(*history.jobs).add_count(count_true(flags[:-length]))
-        if latest.failed_count >= _LOST_COUNT and _is_share_higher(
-            latest, earlier, _RISE_NORMAL_VALUE
+        if (
+            latest.failed_count >= _LOST_COUNT
+            and latest.share - earlier.share > _HARMED_SHARE
+            and _is_share_higher(latest, earlier, _RISE_NORMAL_VALUE)
         ):
             return True
     return False
