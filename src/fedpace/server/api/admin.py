@@ -2,6 +2,7 @@
 
 import asyncio
 from collections.abc import Awaitable, Callable, Mapping
+from functools import partial
 from typing import Any, get_args
 from urllib.parse import parse_qsl
 
@@ -30,7 +31,7 @@ from fedpace.server.api.command_outcomes import (
     build_record_command,
     is_logged_self_revocation,
 )
-from fedpace.server.api.late_steps import is_routine_change, wait_for_late_step
+from fedpace.server.api.late_steps import is_routine_change, is_step_late, wait_for_late_step
 from fedpace.server.api.metadata_documents import build_metadata_document
 from fedpace.server.config import validate_member
 from fedpace.server.http.extent_messages import (
@@ -124,8 +125,14 @@ async def _apply_command(
 ) -> bool:
     if command is None:
         return await commit_record()
-    if is_routine and command.is_current(services) and await wait_for_late_step(services.replica):
-        await authorize_administrator(services, request)
+    if is_routine and command.is_current(services):
+        replica, can_publish = services.replica, partial(_can_publish, services)
+        version = replica.state.version
+        if await wait_for_late_step(replica, can_publish):
+            await authorize_administrator(services, request)
+            if replica.state.version == version and is_step_late(replica) and can_publish():
+                # Clients of all releases send it again, each time with a new timeout.
+                return await command.find_record(services) is not None
     try:
         if command.is_current(services) and await commit_record():
             return True
@@ -133,6 +140,12 @@ async def _apply_command(
         if command.is_current(services):  # Otherwise an earlier attempt may be the cause.
             raise
     return await command.find_record(services) is not None
+
+
+def _can_publish(services: Services) -> bool:
+    if services.leadership.is_publisher():
+        return services.leadership.can_publish()
+    return services.monitor.can_publish(services.replica.state.publisher or "")
 
 
 class AdminApi:

@@ -7,13 +7,15 @@ Emergency commands and repairs of the membership never wait. See journal/overloa
 
 import asyncio
 import time
+from collections.abc import Callable
 
 from fedpace.ledger import records
 from fedpace.ledger.state import LedgerState
 from fedpace.server.replica.replica import Replica
 
-# Beyond the second, publication is stuck for another reason, and the change may be its remedy.
-_OVERDUE_RANGE_SECONDS = 3.0, 30.0
+# Publication may be stuck for a reason that the change remedies. So changes pass during the first
+# seconds of each such period for which a version is overdue, and a step gets the rest of it.
+_LATE_SECONDS, _PERIOD_SECONDS = 3.0, 30.0
 _MAX_WAIT_SECONDS = 8.0  # An administrator's client repeats a request after 10 s.
 _POLL_SECONDS = 0.1
 ROUTINE_CHANNEL_ACTIONS = "promote", "unpin"
@@ -31,13 +33,24 @@ def is_routine_change(state: LedgerState, record: records.Record) -> bool:
     return False
 
 
-async def wait_for_late_step(replica: Replica) -> bool:
-    """Return whether it has waited, which it does until the next version or for a bounded time."""
+def is_step_late(replica: Replica) -> bool:
+    overdue_seconds = replica.state.compute_overdue_seconds(replica.clock.get_time())
+    return overdue_seconds % _PERIOD_SECONDS > _LATE_SECONDS
+
+
+async def wait_for_late_step(
+    replica: Replica, can_publish: Callable[[], bool] = lambda: True
+) -> bool:
+    """Return whether it has waited, which it does until the next version or for a bounded time.
+
+    It does not wait for a publisher that reports a failure.
+    """
     version, deadline = replica.state.version, time.monotonic() + _MAX_WAIT_SECONDS
-    has_waited, (lower, upper) = False, _OVERDUE_RANGE_SECONDS
+    has_waited = False
     while (
         replica.state.version == version
-        and lower < replica.state.compute_overdue_seconds(replica.clock.get_time()) < upper
+        and is_step_late(replica)
+        and can_publish()
         and time.monotonic() < deadline
     ):
         has_waited = True
