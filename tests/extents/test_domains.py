@@ -8,6 +8,8 @@ import pytest
 
 from fedpace.errors import CorruptionError, UnavailableError
 from fedpace.extents.checksum import compute_checksum
+from fedpace.extents.config import StorageConfig
+from fedpace.extents.disk import LocalDisk
 from fedpace.extents.local import LocalFiles
 from fedpace.extents.placement import Placement
 from fedpace.extents.runs import Span
@@ -16,9 +18,11 @@ from fedpace.ledger.records import DomainLossRecord, Extent
 from fedpace.maintenance import surplus
 from fedpace.maintenance.copy_counts import count_copies
 from fedpace.maintenance.surplus import SurplusCollector
+from fedpace.protocol.storage_status import StorageStatus
 from fedpace.server.publication import sealer
 from fedpace.server.replica.heartbeats import HeartbeatMonitor
 from fedpace.server.replica.replica import Replica
+from fedpace.transport.buffers import allocate_aligned
 from tests.ledger.test_failure_domains import create_members
 from tests.support.waiting import wait_until_async
 
@@ -250,10 +254,47 @@ async def test_starting_node_reports_no_corruption_of_data_that_it_cannot_find(s
         await store._verify_own_copy(extent)
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a read verifies a hole")
-def test_written_zeros_are_a_stored_range_on_a_compressing_file_system(tmp_path):
-    files, name, data = LocalFiles(tmp_path), "model-node1-1-0-00000001", bytes(1 << 16)
-    files.write_extents({Extent(name, 0, len(data), compute_checksum(data), ()): data})
-    for size in (0, len(data)):  # Such a file system stores zeros as a hole.
-        os.truncate(tmp_path / name, size)
-    assert files.list_stored_ranges(Span(name, 0, len(data), ())) == [(0, len(data))]
+@pytest.fixture
+def compressing_file_system(monkeypatch):
+    """A write of zeros leaves a hole."""
+    write_bytes = os.pwrite
+
+    def write_compressed(descriptor, data, offset):
+        if any(data):
+            return write_bytes(descriptor, data, offset)
+        os.ftruncate(descriptor, max(os.fstat(descriptor).st_size, offset + len(data)))
+        return len(data)
+
+    monkeypatch.setattr(os, "pwrite", write_compressed)
+
+
+@pytest.mark.usefixtures("compressing_file_system")
+@pytest.mark.parametrize("is_repair", [False, True])
+async def test_written_zeros_are_a_stored_range_on_a_compressing_file_system(tmp_path, is_repair):
+    disk = LocalDisk(
+        tmp_path, StorageConfig(reserved_disk_bytes=0), StorageStatus(verified_sequence=0)
+    )
+    name, data = "model-node1-1-0-00000001", allocate_aligned(size := 1 << 16)
+    data[:] = bytes(size)
+    if is_repair:
+        await disk.write_extents({Extent(name, size, size, compute_checksum(data), ()): data})
+    else:
+        await disk.write_blocks(name, size, data)
+    assert await disk.list_stored_ranges([Span(name, 0, 3 * size, ())]) == [[(size, 2 * size)]]
+    await disk.close()
+
+
+@pytest.mark.usefixtures("compressing_file_system")
+def test_lost_data_is_no_stored_range_on_a_compressing_file_system(tmp_path):
+    files, name, data = LocalFiles(tmp_path), "model-node1-1-0-00000001", b"x" * (1 << 16)
+    extent, span = (
+        Extent(name, 0, len(data), compute_checksum(data), ()),
+        Span(name, 0, 1 << 16, ()),
+    )
+    files.detect_compression()
+    files.write_extents({extent: data})
+    os.truncate(tmp_path / name, 0)
+    assert files.list_stored_ranges(span) == []
+    os.truncate(tmp_path / name, len(data))
+    assert files.find_damaged_extents([extent]) == {extent: False}
+    assert files.list_stored_ranges(span) == []

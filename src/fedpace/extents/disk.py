@@ -45,6 +45,7 @@ def _is_written(extent: Extent, get_length: Callable[[tuple[str, int], int], int
 class LocalDisk:
     def __init__(self, directory: Path, config: StorageConfig, status: StorageStatus) -> None:
         self.files = LocalFiles(directory)
+        self.files.detect_compression()
         self.space = DiskSpace(directory, config.reserved_disk_bytes)
         self._status = status
         # Separate pools, so that a stalled disk blocks no other user of threads.
@@ -87,6 +88,7 @@ class LocalDisk:
 
     def record_write(self, file_name: str, offset: int, length: int) -> None:
         """Remember that a process of this node has fsynced these blocks."""
+        self.files.record_write(file_name, offset, length)
         self._recent_writes[file_name, offset] = length
         if len(self._recent_writes) > _MAX_RECENT_WRITE_COUNT:
             del self._recent_writes[next(iter(self._recent_writes))]

@@ -8,6 +8,8 @@ import contextlib
 import errno
 import math
 import os
+import tempfile
+import threading
 from collections import defaultdict
 from collections.abc import Callable, Iterable, Iterator, Mapping
 from itertools import groupby
@@ -42,6 +44,7 @@ _Result = TypeVar("_Result")
 _MAX_DURABLE_NAME_COUNT = 1024
 # For each file. Forgetting one only lowers the count of copies in status.
 _MAX_SPARSE_RANGE_COUNT = 4096
+_ZERO_PROBE_BYTES = 128 << 10
 # Buffers of varying sizes fragment the heap, so a scrub raises resident memory by several of these.
 MAX_CHECK_BYTES = 1 << 20
 
@@ -56,6 +59,8 @@ class LocalFiles:
         self._durable_names: set[str] = set()
         # By file name, the start and end of intact extents whose zeros are holes.
         self._sparse_ranges: dict[str, list[tuple[int, int]]] = {}
+        self._sparse_lock = threading.Lock()
+        self._stores_zeros_as_holes = False
 
     def read_extent(self, extent: Extent) -> memoryview | None:
         """Return the verified bytes, or None if they are missing, unreadable or corrupt."""
@@ -106,10 +111,11 @@ class LocalFiles:
         ranges, end, span_end = list[tuple[int, int]](), span.offset, span.offset + span.length
         # Past the last data, SEEK_DATA fails too.
         with contextlib.suppress(OSError), self._open_file(span.file_name, os.O_RDONLY) as file:
+            stored_end = min(span_end, round_up_to_block(os.fstat(file).st_size))
             ranges += [
-                (max(first, span.offset), min(last, span_end))
+                (max(first, span.offset), min(last, stored_end))
                 for first, last in self._sparse_ranges.get(span.file_name, ())
-                if first < span_end and last > span.offset
+                if max(first, span.offset) < min(last, stored_end)
             ]
             while (start := os.lseek(file, end, os.SEEK_DATA)) < span_end:
                 end = min(os.lseek(file, start, os.SEEK_HOLE), span_end)
@@ -137,15 +143,40 @@ class LocalFiles:
                         and not self._has_unwritten_end(extent)
                         and is_same_file()
                     )
-                if (sparse_extents := incomplete.difference(damaged)) and is_same_file():
-                    # In whole blocks, like data: a count of copies includes the padding.
-                    ranges = [
-                        (item.offset, round_up_to_block(item.offset + item.length))
-                        for item in sparse_extents
-                    ]
-                    ranges = _merge_ranges([*self._sparse_ranges.get(file_name, ()), *ranges])
-                    self._sparse_ranges[file_name] = ranges[:_MAX_SPARSE_RANGE_COUNT]
+                intact = incomplete.difference(damaged) if is_same_file() else ()
+                self._update_sparse_ranges(
+                    file_name,
+                    [(item.offset, item.offset + item.length) for item in intact],
+                    [extent for extent in file_extents if extent in damaged],
+                )
         return damaged
+
+    def detect_compression(self) -> None:
+        """Find out whether written zeros become holes, as on ZFS with compression."""
+        with contextlib.suppress(OSError), tempfile.TemporaryFile(dir=self.directory) as file:
+            byte_count = os.pwrite(file.fileno(), bytes(_ZERO_PROBE_BYTES), 0)
+            self._stores_zeros_as_holes = os.lseek(file.fileno(), 0, os.SEEK_HOLE) < byte_count
+
+    def record_write(self, file_name: str, offset: int, length: int) -> None:
+        """Count holes in this range as stored, if the file system turns written zeros into them."""
+        if self._stores_zeros_as_holes:
+            self._update_sparse_ranges(file_name, [(offset, offset + length)], [])
+
+    def _update_sparse_ranges(
+        self, file_name: str, added: list[tuple[int, int]], damaged: list[Extent]
+    ) -> None:
+        """`damaged` are in the order of their offsets. All that lies between them is forgotten."""
+        with self._sparse_lock:
+            ranges = self._sparse_ranges.get(file_name, [])
+            if damaged:
+                first, last = damaged[0].offset, damaged[-1].offset + damaged[-1].length
+                parts = [(start, min(end, first)) for start, end in ranges]
+                parts += [(max(start, last), end) for start, end in ranges]
+                ranges = [(start, end) for start, end in parts if start < end]
+            # In whole blocks, like data: a count of copies includes the padding.
+            ranges = ranges + [(start, round_up_to_block(end)) for start, end in added]
+            if ranges or file_name in self._sparse_ranges:
+                self._sparse_ranges[file_name] = _merge_ranges(ranges)[:_MAX_SPARSE_RANGE_COUNT]
 
     def _has_unwritten_end(self, extent: Extent) -> bool:
         """In a block above BLOCK_BYTES, writing an extent turns adjacent holes into zeros."""
@@ -199,6 +230,8 @@ class LocalFiles:
             ranges[run[0].file_name] += _join_run(run, contents)
         for file_name, file_ranges in ranges.items():
             self._write_ranges(file_name, file_ranges, os.O_WRONLY)
+            for offset, data in file_ranges:
+                self.record_write(file_name, offset, len(data))
 
     def write_blocks(self, file_name: str, offset: int, blocks: memoryview) -> None:
         """Write whole blocks from aligned memory, bypassing the page cache where possible."""
