@@ -1,4 +1,4 @@
-"""Two ways to resolve an update that misses a slow step; see journal/open-wrong-answers-policy.md.
+"""Four ways to resolve an update that misses a slow step; see journal/open-wrong-answers-policy.md.
 
 Usage: python -m experiments.slow_steps
 
@@ -39,7 +39,23 @@ class SlowCoordinator(MemoryCoordinator):
             for arrival, (version, _) in self.arrivals.items()
         }
 
+    def run_concurrent_steps(self) -> None:
+        """Start a further step for each new update, as if cores were free, and commit them all."""
+        records = []
+        for _ in range(0, _STEP_SECONDS, _ARRIVAL_SECONDS.step):
+            records.append(self.prepare_publication())
+            self.advance_clock(_ARRIVAL_SECONDS.step)
+        for record in records:  # The ledger ignores all but the first, since they share a parent.
+            self.apply_record(record)
+        self.record_delays()
+
     def run_step(self, variant: str) -> None:
+        if variant == "concurrent":
+            return self.run_concurrent_steps()
+        if variant == "delay":  # The step starts as late as its oldest update allows.
+            oldest_seconds = min(self.arrivals.keys() - self.delays.keys())
+            start_seconds = oldest_seconds + _DEADLINE_SECONDS - _STEP_SECONDS
+            self.advance_clock(max(start_seconds - self.seconds, 0))
         outcomes = self.get_outcomes()
         pending = [arrival for arrival in outcomes if outcomes[arrival] == Outcome.PENDING]
         late_sequences = [
@@ -64,13 +80,16 @@ class SlowCoordinator(MemoryCoordinator):
             if variant == "restart" and len(self.arrivals) > count:
                 return
         self.apply_record(record)
+        self.record_delays()
+
+    def record_delays(self) -> None:
         for arrival, outcome in self.get_outcomes().items():
             if outcome != Outcome.PENDING:
                 self.delays.setdefault(arrival, self.seconds - arrival)
 
 
 if __name__ == "__main__":
-    for variant in ("sequential", "restart", "reject"):
+    for variant in ("sequential", "restart", "reject", "delay", "concurrent"):
         coordinator = SlowCoordinator()
         while coordinator.state.updates.pending_count:
             coordinator.run_step(variant)

@@ -16,7 +16,7 @@
 | Compact downloads round sensitive values | Fixed | `test_sensitive_trained_values_in_a_shared_tensor_end_the_rounding` |
 | A model that adapted to release 0.2.0's rounding | Fixed where the updates' norms show it | `test_first_weights_after_an_upgrade_are_no_worse_than_the_rounded_ones` |
 | Late versions with 5 million values | Fixed; a step still takes 5 to 6 s | `test_peer_returns_large_totals_only_if_that_saves_as_many_bytes` |
-| An update that waits for two steps of 10 s | Two fixes failed | `test_update_that_just_misses_a_starved_step_meets_the_deadline` |
+| An update that waits for two steps of 10 s | Four fixes failed, and no schedule can work | `test_update_that_just_misses_a_starved_step_meets_the_deadline` |
 | A second burst, and a frozen tensor's steady error, under `fedpace-3` | That policy is released, so it cannot change | `tests/released/policies/` |
 
 The policy's changes together scored 2.17 against 2.27 on seed 0, and 2.64 against 2.64 on seed 1, in eight cases of `experiments.two_loop_screening`. `bearing` moves most, in both directions. `factorization` lost 6% on both seeds.
@@ -108,6 +108,10 @@ An update that just misses a step waits for two. `python -m experiments.slow_ste
 | Sequential steps | 40 | 18 s | 0 |
 | Restart the step for a new update | 98 | 210 s | 0 |
 | Reject what would be late | 0 | 14 s | 40 |
+| Start each step as late as its oldest update allows | 40 | 19.5 s | 0 |
+| Start a further step for each new update, on free cores | 40 | 18 s | 0 |
+
+No schedule does better than two steps. A step fixes its updates and its parent at its start, and the ledger accepts one child per parent. So an update that arrives just after the start of the step that commits needs a whole further step after that commit. `test_no_schedule_of_steps_spares_every_update_the_wait_for_two` shows both premises on the real ledger. Only a shorter step helps, and on cores that other programs saturate a step can take any time.
 
 ## Tests that only `fedpace-3` had
 

@@ -13,6 +13,7 @@ from fedpace.aggregation.selection import select_updates
 from fedpace.aggregation.step import plan_step
 from fedpace.errors import UnavailableError
 from fedpace.ledger.records import ClaimRecord, decode_value, encode_value
+from fedpace.ledger.updates import Outcome
 from fedpace.server.publication import leadership, sum_scheduler, summation
 from fedpace.server.publication.missing_segments import MissingSegments
 from fedpace.server.publication.publisher import Publisher
@@ -170,6 +171,22 @@ async def test_update_that_just_misses_a_starved_step_meets_the_deadline(coordin
         while coordinator.state.updates.pending_count:
             await publisher.publish_version()
     assert clock.seconds <= deadline
+
+
+@pytest.mark.parametrize("winner_index", range(3))
+def test_no_schedule_of_steps_spares_every_update_the_wait_for_two(coordinator, winner_index):
+    """Three steps run at once, and an update arrives just after the start of each.
+
+    Whichever commits, its update needs a step that starts after that commit. So no schedule meets
+    a deadline below two steps, and cores that other programs saturate make a step as long as any.
+    """
+    records = []
+    for index in range(3):
+        records.append(coordinator.prepare_publication())
+        coordinator.upload_updates((f"late-{index}", 0, 1))
+    assert coordinator.apply_record(records.pop(winner_index))
+    assert not any(map(coordinator.apply_record, records))
+    assert coordinator.get_outcome(f"late-{winner_index}", 0) == Outcome.PENDING
 
 
 def create_standby_replica(coordinator, last_step_seconds):
