@@ -15,7 +15,7 @@ The uplinks' counters and the nodes' logs showed five causes, of which only the 
 ## The design
 
 - **A window of bytes per path** (`transport/background_window.py`), driven by the handshake probes of [the devices' window](transfer-window.md). Transfers travel in pieces of 32 KB to 2 MB. It covers repair, all maintenance reads, seals, a starting node's snapshot and an export's reads from other nodes. Responses to exports and uploads to the archive use one more window on the node's own signal.
-- **Three floors.** Repair keeps half the rate at which the node stores new payloads, which scales with the link. A snapshot keeps the rate that loads it in 30 s. Against traffic that never yields, a window competes as one TCP connection.
+- **Three floors.** Repair keeps half the rate at which the node stores new payloads, which scales with the link. A snapshot keeps the rate that loads it in 30 s. Against traffic that never yields, a window [competes](bugs/other-flow-starves-rebuild.md).
 - **Reads spread over the holders,** within the failure domain if possible.
 - **Timeouts count only time without progress:** for writes, reads and sums by the kernel's byte counters (`transport/progress.py`), and for a join by its applied index and the bytes of its database.
 - **A holder with a late sum call gets no second one,** and the publisher fetches a share that is smaller than its totals.
@@ -57,10 +57,9 @@ The last row's changes matter little once small shares are fetched. The floors a
 
 ## What stands in the way
 
-- **Under overload at 20 Mbit/s, the gap is 17 to 35 s,** and exceeds 2.5 intervals even before the rebuild starts. The devices' smallest window keeps 16 copies of 200 KB in flight per node, so totals take 8 to 12 s, and a standby then repeats the step.
+- **Under overload at 20 Mbit/s, the gap was 17 to 35 s.** [Lower floors](bugs/overload-delays-the-vote.md) brought the vote back in time, but not the gap.
 - **Uploads to the archive are paced only by whole objects** of up to 32 MB, and etcd's own transfer of a database not at all. Each uses one connection on a full link. Neither was measured.
 - **A large seal takes longer on overloaded links,** at repair's floor. This was not measured.
-- **A resumed upload's bytes from another node** still have a fixed timeout.
 
 ## What failed
 

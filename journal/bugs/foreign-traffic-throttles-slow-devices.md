@@ -13,4 +13,4 @@
 
 **Tests.** `test_queue_of_another_program_is_no_congestion` and `test_burst_beside_steady_traffic_is_a_plateau_only_of_own_bytes` in `tests/transport/test_link_signal.py`.
 
-**Still open.** On 15 Mbit/s, where the copies need 85% of the uplink, another independent tester (a model) had 18 to 41 of 120 slow uploads refused in four runs, with or without another flow. Release 0.4.0 refused none. The cause is not established, and no fix was tried. On 25 Mbit/s beside a flow, 9 were refused in one run of two. Probably the node's copies lift its share of the bytes above 35%, which an expected failure of `test_queue_of_another_program_is_no_congestion` shows in memory.
+**Later.** On 15 Mbit/s, another independent tester (a model) had 18 to 41 of 120 slow uploads refused, with or without another flow. That had [another cause](slow-uploads-are-refused.md). On 25 Mbit/s beside a flow, 9 were refused in one run of two. Probably the node's copies lift its share of the bytes above 35%, which an expected failure of `test_queue_of_another_program_is_no_congestion` shows in memory.

@@ -1,6 +1,7 @@
 """A silent or slow member does not delay resumed uploads."""
 
 import asyncio
+import math
 from types import SimpleNamespace
 
 import pytest
@@ -15,6 +16,7 @@ from fedpace.server.replica import broadcast
 from fedpace.server.replica.broadcast import Broadcast
 from fedpace.server.status.cluster import StatusCollector, _list_silent_names
 from fedpace.transport.channel import Channel
+from fedpace.transport.tcp_info import TcpInfo
 
 
 class Peer:
@@ -33,6 +35,9 @@ class Peer:
         if self.is_silent:
             raise UnavailableError(f"no answer within timeout_seconds={timeout_seconds}")
         return encode_value(b"")
+
+    async def call_with_buffers(self, member, name, parts, timeout_seconds, progress):
+        return await self.call(timeout_seconds=timeout_seconds)
 
     async def count_calls(self, send_query):
         """Return how many of five concurrent queries call this member."""
@@ -147,3 +152,24 @@ async def test_calls_of_an_offset_query_do_not_grow_with_the_node_count(tmp_path
         return peer.call_count
 
     assert await count_calls(48) <= 2 * await count_calls(12)
+
+
+@pytest.mark.parametrize(("is_congested", "expected_seconds"), [(False, 1), (True, 5)])
+async def test_fetch_of_earlier_bytes_outlasts_its_timeout_while_they_move(
+    tmp_path, is_congested, expected_seconds
+):
+    peer, channel, timeouts = Peer(), Channel(), []
+    peer.broadcast.link.congestion_time = math.inf if is_congested else -math.inf
+
+    async def send_slowly(member, name, parts, timeout_seconds, progress):
+        timeouts.append(timeout_seconds)
+        infos = iter([TcpInfo(), TcpInfo(transferred_bytes=16 << 10)])
+        with progress.observe_connection(lambda: next(infos)):
+            assert progress.compute_remaining_seconds() > 0
+        return encode_value(bytes(100))
+
+    peer.call_with_buffers = send_slowly
+    spool = Spool(SpoolFiles(tmp_path), Limits(), peer.broadcast, 1024, lambda: None, lambda: 0.0)
+    spool.add_handlers(channel)
+    assert await channel.call(FIND_PARTIAL, PartialUpload("key", "meter", 0, 1024)) == 100
+    assert timeouts == [pytest.approx(expected_seconds, abs=0.01)]

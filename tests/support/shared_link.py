@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from collections import deque
 from dataclasses import dataclass
 
 from fedpace.protocol.reasons import RefusedError
@@ -25,16 +26,19 @@ class Flow:
 class SharedLink:
     """`capacity` is in bodies per second. `false_congestion` is a signal without a cause.
 
-    Without peers, the signal is a plateau of the link's bytes, and not its queue.
+    Without peers, the signal is a plateau of the link's bytes, and not its queue. With
+    `copy_capacity`, that many uploads per second are then copied, in order, on the other direction.
     """
 
-    def __init__(self, capacity, timeout_seconds=10.0, *, has_peers=True):
+    def __init__(self, capacity, timeout_seconds=10.0, *, has_peers=True, copy_capacity=0):
         self.now, self.false_congestion = 0.0, 0.0
         self.window = TransferWindow(lambda: self.now)
         traffic, self._byte_count = self.window.traffic[TransferKind.UPLOAD], 0
         self._detector, self._foreign = PlateauDetector(traffic, 1), ForeignCongestion()
         self._has_peers = has_peers
         self.bytes_per_second, self._timeout_seconds = capacity * BODY_BYTES, timeout_seconds
+        self._copy_capacity, self._copy_end_time, self._copies = copy_capacity, 0.0, deque()
+        self.max_commit_seconds = self._copy_rate = 0.0
         self.flows, self.completed_labels, self.refusals, self._tasks = [], [], [], set()
 
     def start_transfer(
@@ -62,18 +66,35 @@ class SharedLink:
         future = asyncio.get_running_loop().create_future()
         self.flows.append(Flow(byte_count, device_rate, deadline, future))
         if await future:
+            if self._copy_capacity:
+                await self._copy_payload(slot)
             self.completed_labels.append(label)
         slot.release()
+
+    async def _copy_payload(self, slot):
+        slot.renew(slot.byte_count)
+        self._copy_end_time = max(self._copy_end_time, self.now) + 1 / self._copy_capacity
+        self.max_commit_seconds = max(self.max_commit_seconds, self._copy_end_time - self.now)
+        self._copies.append((self._copy_end_time, asyncio.get_running_loop().create_future()))
+        await self._copies[-1][1]
 
     async def run_poll_interval(self):
         for _ in range(_STEPS_PER_POLL):
             for _ in range(2):
                 await asyncio.sleep(0)
             is_full = self._transfer_bytes(POLL_SECONDS / _STEPS_PER_POLL)
+            while self._copies and self._copies[0][0] <= self.now:
+                self._copies.popleft()[1].set_result(None)
+                self._copy_rate += 2 * BODY_BYTES
+        self._copy_rate *= 1 - POLL_SECONDS
+        is_full |= bool(self._copies)
         plateau_ratio = self._detector.compute_congestion(self.now, self._byte_count)
         congestion = self._foreign.subtract_offset(
-            self.now, max(2.0 * is_full, self.false_congestion), self._detector.bytes_per_second
+            self.now,
+            max(2.0 * is_full, self.false_congestion),
+            max(self._detector.bytes_per_second, self._copy_rate),
         )
+        self.window.are_commits_a_signal = self._has_peers and plateau_ratio <= 1
         self.window.update_limit(self.now, congestion if self._has_peers else plateau_ratio)
 
     def _transfer_bytes(self, seconds):

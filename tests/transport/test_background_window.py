@@ -21,19 +21,21 @@ class SimulatedLink:
         self.other_delay_seconds = 0.0  # What devices add to the queue.
         self.other_variation = 0.1  # As a share of that delay.
         self.max_signal_seconds = float("inf")  # A short queue drops the rest.
+        self.other_flow_count = 0  # Each takes as much of the link as one piece in flight.
         self._arrivals, self._delays = deque(), deque(maxlen=3)
-        self._windows = [
+        self.windows = [
             BackgroundWindow(lambda: minimum_rate, lambda: self.now) for _ in range(window_count)
         ]
-        for window in self._windows:
+        for window in self.windows:
             window.update_limit(0.0, 0.0)
-        self._tasks = [asyncio.create_task(self._send_pieces(item)) for item in self._windows]
+        self._tasks = [asyncio.create_task(self._send_pieces(item)) for item in self.windows]
 
     async def _send_pieces(self, window):
         while True:
             byte_count = window.compute_piece_bytes()
             release_slot = await window.acquire_slot(byte_count)
-            self._idle_time = max(self._idle_time, self.now) + byte_count / self.bytes_per_second
+            rate = self.bytes_per_second / (1 + self.other_flow_count / (len(self._arrivals) + 1))
+            self._idle_time = max(self._idle_time, self.now) + byte_count / rate
             arrival_time = self._idle_time + self._round_trip_seconds + self.other_delay_seconds
             self._arrivals.append((arrival_time, byte_count, release_slot))
 
@@ -53,7 +55,7 @@ class SimulatedLink:
                 variation = self.other_variation * math.sin(10 * self.now)
                 other_seconds = self.other_delay_seconds * (1 + variation)
                 congestion = (min(self._delays) + other_seconds) / TARGET_DELAY_SECONDS
-                for window in self._windows:
+                for window in self.windows:
                     window.update_limit(self.now, congestion)
         return arrived_bytes / seconds, delay_sum / step_count
 
@@ -75,12 +77,13 @@ async def test_transfers_use_the_link_and_keep_its_queue_short(
 @pytest.mark.parametrize("minimum_rate", [0, 4e6])
 async def test_devices_leave_transfers_their_minimum_and_an_idle_link_all(minimum_rate):
     link = SimulatedLink(12e6, minimum_rate=minimum_rate)
-    await link.measure_traffic(3)
-    link.other_delay_seconds = 0.04
-    await link.measure_traffic(2)
-    rate, _ = await link.measure_traffic(2)
+    for _ in range(3):  # The devices' window lets the queue drain now and then.
+        link.other_delay_seconds = 0.04
+        await link.measure_traffic(2)
+        rate, _ = await link.measure_traffic(2.5)
+        link.other_delay_seconds = 0.0
+        await link.measure_traffic(0.2)
     assert 0.8 * minimum_rate + 1e5 < rate < 1.3 * minimum_rate + 3e5
-    link.other_delay_seconds = 0.0
     await link.measure_traffic(3)
     assert (await link.measure_traffic(3))[0] > 9e6
 
@@ -95,6 +98,22 @@ async def test_transfers_compete_with_a_flow_that_never_yields_until_it_has_ende
     assert (await link.measure_traffic(5))[1] < 0.03
 
 
+@pytest.mark.parametrize("delay_seconds", [0.011, 0.04])
+async def test_transfers_get_most_of_a_link_that_one_flow_shares(delay_seconds):
+    link = SimulatedLink(12e6)
+    link.other_delay_seconds, link.other_variation, link.other_flow_count = delay_seconds, 0.3, 1
+    link.max_signal_seconds = 0.01  # The queue is nearly full without the transfers.
+    await link.measure_traffic(8)
+    assert (await link.measure_traffic(24))[0] > 8e6
+
+
+async def test_transfers_do_not_compete_while_the_service_waits_for_the_link():
+    link = SimulatedLink(12e6, minimum_rate=1e6)
+    link.other_delay_seconds, link.windows[0].can_compete = 0.04, False
+    await link.measure_traffic(6)
+    assert 0.8e6 < (await link.measure_traffic(10))[0] < 1.6e6
+
+
 async def test_transfers_compete_with_a_flow_behind_a_long_queue():
     link = SimulatedLink(6e6, round_trip_seconds=0.3)  # A piece also waits on its way back.
     link.other_delay_seconds, link.other_variation = 0.25, 0.3
@@ -102,10 +121,11 @@ async def test_transfers_compete_with_a_flow_behind_a_long_queue():
     assert (await link.measure_traffic(24))[0] > 5e5
 
 
-async def test_longer_route_throttles_transfers_only_briefly():
+@pytest.mark.parametrize(("variation", "max_seconds"), [(0.0, 2), (0.1, 10)])
+async def test_longer_route_throttles_transfers_only_briefly(variation, max_seconds):
     link = SimulatedLink(12e6)
-    link.other_delay_seconds, link.other_variation = 0.08, 0.0
-    await link.measure_traffic(2)
+    link.other_delay_seconds, link.other_variation = 0.08, variation
+    await link.measure_traffic(max_seconds)
     rate, delay_seconds = await link.measure_traffic(3)
     assert rate > 6e6
     assert delay_seconds < 0.08

@@ -160,3 +160,17 @@ async def test_probe_measures_a_paused_peer_beside_a_dead_one():
         task.cancel()
         await asyncio.wait([task])
     assert state.delay_seconds == 0
+
+
+@pytest.mark.parametrize(
+    ("fields", "is_delayed"),
+    [
+        pytest.param({"congestion_time": 100.0, "step_seconds": 1.0}, False, id="other_program"),
+        pytest.param({"overload_time": 99.0}, True, id="uploads_wait"),
+        pytest.param({"step_seconds": 5.0}, True, id="slow_step"),
+        pytest.param({"step_seconds": 60.0}, False, id="stuck_publication"),
+        pytest.param({"join_time": 99.0}, True, id="join"),
+    ],
+)
+def test_service_is_delayed_by_waiting_uploads_a_slow_step_or_a_join(fields, is_delayed):
+    assert LinkState(**fields).is_service_delayed(100.0) == is_delayed

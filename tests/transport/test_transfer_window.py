@@ -4,6 +4,7 @@ import asyncio
 import math
 from collections import Counter
 
+import numpy as np
 import pytest
 
 from fedpace.protocol.reasons import Reason, RefusedError
@@ -142,15 +143,21 @@ async def test_overload_of_uploads_starves_no_other_transfer():
         assert rates[label] == pytest.approx(rate, rel=0.2)
 
 
-@pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the least limit leaves a step a ninth of the link"
+_SLOW_FLOOR = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the limit falls only as the step becomes late"
 )
-async def test_totals_cross_an_overloaded_link_of_20_megabits_within_an_interval():
+
+
+@pytest.mark.parametrize("max_seconds", [7, pytest.param(5, marks=_SLOW_FLOOR)])
+async def test_totals_cross_an_overloaded_link_of_20_megabits_in_time(max_seconds):
+    """An interval has 5 s, and the deadline allows a step about 8."""
     link, load = SharedLink(25), (60, None, TransferKind.UPLOAD, 2 * BODY_BYTES)
     await offer_load(link, 20, load)
     totals = Flow(3_700_000, math.inf, math.inf, asyncio.get_running_loop().create_future())
     link.flows.append(totals)
-    await offer_load(link, 5, load)
+    for seconds in range(max_seconds):
+        link.window.limit.set_ledger_demand(seconds + 0.5, False)
+        await offer_load(link, 1, load)
     assert totals.is_complete.done()
 
 
@@ -191,3 +198,42 @@ async def test_cancelled_waiter_passes_its_slot_on(has_slot):
     for action in (slots[0].release, first.cancel)[:: 1 if has_slot else -1]:
         action()
     await asyncio.wait_for(second, 10)
+
+
+async def offer_random_load(link, seconds, rate, body_seconds):
+    """Return the completions per second of Poisson arrivals, whose devices are slow themselves."""
+    link.completed_labels.clear()
+    generator = np.random.default_rng(0)
+    for _ in range(10 * seconds):
+        for _ in range(generator.poisson(rate / 10)):
+            link.start_transfer(device_rate=BODY_BYTES / body_seconds * generator.uniform(0.8, 1.2))
+        await link.run_poll_interval()
+    return len(link.completed_labels) / seconds
+
+
+@pytest.mark.parametrize(("capacity", "body_seconds"), [(4.4, 3), (4.4, 10), (4.4, 30), (20, 3)])
+async def test_slow_uploads_that_the_link_can_copy_are_not_refused(capacity, body_seconds):
+    link = SharedLink(3 * capacity, 60, copy_capacity=capacity)
+    await offer_random_load(link, 120, 0.8 * capacity, body_seconds)
+    assert not link.refusals
+
+
+@pytest.mark.parametrize(("capacity", "body_seconds"), [(4.4, 3), (4.4, 10), (20, 3), (10, 0.01)])
+async def test_overload_of_slow_uploads_accumulates_no_commits(capacity, body_seconds):
+    link = SharedLink(3 * capacity, 60, copy_capacity=capacity)
+    await offer_random_load(link, 60, 2 * capacity, body_seconds)
+    link.max_commit_seconds = 0.0
+    assert await offer_random_load(link, 60, 2 * capacity, body_seconds) > 0.9 * capacity
+    assert link.max_commit_seconds < 5
+
+
+@pytest.mark.parametrize(("is_voter_joining", "expected_count"), [(False, 8), (True, 1)])
+async def test_joining_voter_gets_half_of_an_overloaded_link(is_voter_joining, expected_count):
+    link, load = SharedLink(25), (60, None, TransferKind.UPLOAD, 2 * BODY_BYTES)
+    await offer_load(link, 20, load)
+    link.flows.append(Flow(math.inf, math.inf, math.inf, None))
+    link.window.limit.set_ledger_demand(0.0, is_voter_joining)
+    await offer_load(link, 3, load)
+    rates, max_flow_count = await offer_load(link, 5, load)
+    assert max_flow_count - 1 == expected_count
+    assert rates[None] > 5

@@ -83,7 +83,7 @@ class Backpressure:
         self.excess_seconds = 0.0  # By how much a version is overdue beyond the limits' threshold.
         self.total_seconds = 0.0  # Under either limit.
         self._version = replica.state.version
-        self._version_time = self._poll_time = time.monotonic()
+        self._version_time = self._step_start_time = self._poll_time = time.monotonic()
         self._saturation, self._next_log_time = LoopSaturation(_SATURATED_LAG_SECONDS), 0.0
 
     async def run(self, shared: SharedValues) -> NoReturn:
@@ -93,6 +93,7 @@ class Backpressure:
             shared.is_limiting_commits = self.is_limiting_commits
             shared.is_limiting_requests = self.is_limiting_requests
             shared.excess_seconds = self.excess_seconds
+            shared.link.step_seconds = self._poll_time - self._step_start_time
 
     def _update_limits(self) -> None:
         version, now = self._replica.state.version, time.monotonic()
@@ -100,7 +101,9 @@ class Backpressure:
         if self.is_limiting_requests:
             self.total_seconds += elapsed_seconds
         if version != self._version:
-            self._version, self._version_time = version, now
+            self._version, self._version_time, self._step_start_time = version, now, now
+        if self._replica.state.get_publication_time() >= self._replica.clock.get_time():
+            self._step_start_time = now
         self._saturation.add_poll(elapsed_seconds)
 
         self.excess_seconds = self._compute_excess_seconds()

@@ -38,6 +38,7 @@ from fedpace.server.publication.summation import Summation
 from fedpace.server.publication.upgrader import Upgrader
 from fedpace.server.redundancy.absence_tracker import AbsenceTracker
 from fedpace.server.redundancy.copy_counter import run_copy_counter
+from fedpace.server.redundancy.join_monitor import monitor_joins
 from fedpace.server.redundancy.voter_manager import VoterManager
 from fedpace.server.redundancy.voter_role import create_supervisor, open_etcd_log, run_as_voter
 from fedpace.server.replica.broadcast import Broadcast
@@ -190,7 +191,10 @@ def start_services(
         broadcast.is_slow = lambda: leadership.slowness.is_slow
         group.create_task(slowness.run())
         group.create_task(LinkProbe(link, partial(_list_probed_peers, store)).run())
+        if storage.supervisor is not None:
+            group.create_task(monitor_joins(storage.supervisor, link))
         background = store.locations.peers.background
+        background.link = broadcast.link = link
         group.create_task(background.probe_idle_paths(store.locations.list_present_peers))
     send_monitor = storage.peer_client.send_monitor if storage.peer_client else None
     link_signal = LinkSignal(link, send_monitor)

@@ -13,7 +13,7 @@ from typing import NoReturn
 
 from fedpace.ledger.records import Member
 from fedpace.transport.background_window import BackgroundWindow
-from fedpace.transport.link_probe import TARGET_DELAY_SECONDS, ProbedPeer
+from fedpace.transport.link_probe import TARGET_DELAY_SECONDS, LinkState, ProbedPeer
 
 _POLL_SECONDS = 0.05
 _IDLE_PROBE_SECONDS = 1.0  # For all paths together.
@@ -53,6 +53,7 @@ class BackgroundTransfers:
         """The paths in use share the bytes per second that `get_minimum_rate` returns."""
         self._get_minimum_rate = get_minimum_rate
         self._required_rate = 0.0
+        self.link = LinkState()  # A serving node replaces it by the one that its processes share.
         self._paths: dict[Member, _Path] = {}
         self._control_tasks: dict[Member, asyncio.Task[None]] = {}
 
@@ -142,6 +143,7 @@ class BackgroundTransfers:
                 if window.needs_signal():
                     demand_time = now
                 delay_seconds = path.peer.path.compute_delay_seconds(now) or 0.0
+                window.can_compete = not self.link.is_service_delayed(now)
                 window.update_limit(now, delay_seconds / TARGET_DELAY_SECONDS)
         finally:
             del self._control_tasks[member]

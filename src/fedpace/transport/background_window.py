@@ -1,7 +1,7 @@
 """Limits the bytes that background transfers have in flight on one path, by its congestion.
 
 They yield at half the congestion at which devices do, so they take what devices leave, but at least
-a minimum rate, and one connection's share against traffic that never yields. Nothing is refused.
+a minimum rate. They compete with other programs' traffic, which never yields. Nothing is refused.
 See journal/background-transfers.md.
 """
 
@@ -35,12 +35,14 @@ _MINIMUM_DECREASE_SHARE, _MAX_DECREASE_SHARE, _DECREASE_INTERVAL_SECONDS = 0.15,
 _RECOVERY_SECONDS, _INCREASE_SHARE, _FAST_INCREASE_SHARE = 2.0, 0.15, 0.3
 # A short queue drops packets instead of delaying them. It shows as a slow piece beside this much.
 _SHORT_QUEUE_CONGESTION, _SLOW_PIECE_SECONDS = 0.1, 0.5
-_LONG_QUEUE_CONGESTION = 5.0  # Behind such a queue, a piece is that slow without any loss.
+# A piece also waits about twice in other traffic's queue, which shows while the limit is small.
+_FOREIGN_WAIT_COUNT, _SMALL_LIMIT_BYTES = 2, 128 << 10
 # A delay that varies this little for this long is that of a longer route, since a queue varies.
 _STEADY_SPREAD, _STEADY_SECONDS = 0.1, 0.8
 # Other traffic that keeps the link congested for this share of the time does not yield, which shows
-# after about 5 s. The window then competes as one TCP connection, and yields again for about 2 s.
+# after about 5 s. The window's pieces then compete with it, and yield again for about 2 s.
 _COMPETITION_SHARE, _RETEST_SHARE, _COMPETITION_SECONDS = 0.8, 0.6, 10.0
+_COMPETING_PIECE_COUNT = 6  # Each has its own TCP connection, and so its own share of the link.
 _CONGESTED_SHARE_SECONDS, _MAX_SAMPLE_SECONDS = 3.0, 0.2
 _RATE_SECONDS = 1.0  # The rate is an average over about this long.
 _MAX_PAUSE_SECONDS, _TIMER_MARGIN_SECONDS = 5.0, 0.002
@@ -70,9 +72,10 @@ class BackgroundWindow:
         self._bytes_per_second = self._piece_seconds = 0.0
         self._decrease_time = -math.inf
         self._was_full = False
-        self._base_congestion = 0.0
+        self._base_congestion = self._foreign_congestion = 0.0
         self._excess_samples: deque[tuple[float, float]] = deque()  # With their times.
         self._congested_share, self._competition_end_time = 0.0, -math.inf
+        self.can_compete = True  # See `LinkState.is_service_delayed`.
 
     def was_congested(self) -> bool:
         return self._get_time() < self._congestion_time + _CONGESTION_MEMORY_SECONDS
@@ -80,7 +83,9 @@ class BackgroundWindow:
     def compute_piece_bytes(self) -> int:
         """Return the size into which a caller should divide a transfer, in whole blocks."""
         byte_count = int(min(self.limit_bytes, _MAX_LIMIT_BYTES))
-        if self.was_congested() and self._get_time() >= self._competition_end_time:
+        if self.can_compete and self._get_time() < self._competition_end_time:
+            byte_count //= _COMPETING_PIECE_COUNT
+        elif self.was_congested():
             byte_count //= _PIECE_COUNT
         byte_count -= byte_count % BLOCK_BYTES
         return min(max(byte_count, MINIMUM_PIECE_BYTES), _MAX_PIECE_BYTES)
@@ -124,7 +129,7 @@ class BackgroundWindow:
             self._piece_seconds = self._congested_share = 0.0
         elif self._must_yield(now, congestion):
             self._decrease_limit(now, congestion)
-        elif self._was_full:
+        elif self._was_full or self._is_competing(now):
             share = 1.0
             if now < self._congestion_time + _RECOVERY_SECONDS:
                 share = _INCREASE_SHARE if self._queue_time == now else _FAST_INCREASE_SHARE
@@ -152,7 +157,7 @@ class BackgroundWindow:
     def _subtract_base(self, now: float, congestion: float) -> float:
         self._base_congestion = min(self._base_congestion, congestion)
         excess, samples = congestion - self._base_congestion, self._excess_samples
-        if excess <= _MAX_CONGESTION or not self.needs_signal():
+        if excess <= _MAX_CONGESTION or not self.needs_signal() or self._is_competing(now):
             samples.clear()
             return excess
         samples.append((now, excess))
@@ -168,26 +173,37 @@ class BackgroundWindow:
     def _update_competition(self, now: float, is_congested: bool) -> None:
         if now < self._competition_end_time:
             return
+        if self._queue_time < now:  # The devices' window lets the queue drain now and then.
+            self._congested_share = 0.0
         weight = min(now - self._update_time, _MAX_SAMPLE_SECONDS) / _CONGESTED_SHARE_SECONDS
-        self._congested_share += weight * (is_congested - self._congested_share)
-        if self._congested_share > _COMPETITION_SHARE:
+        # A program on the sender's host keeps a queue that is only about as long as the threshold.
+        is_yielding = is_congested or self.limit_bytes < 2 * MINIMUM_PIECE_BYTES
+        self._congested_share += weight * (is_yielding - self._congested_share)
+        if self._congested_share > _COMPETITION_SHARE and self.can_compete:
             self._competition_end_time = now + _COMPETITION_SECONDS
             self._congested_share = _RETEST_SHARE
-            self.limit_bytes = max(self.limit_bytes, _MINIMUM_INITIAL_BYTES)
+            self.limit_bytes = max(self.limit_bytes, _MAX_INITIAL_BYTES)
+
+    def _is_competing(self, now: float) -> bool:
+        is_permitted = self.can_compete and now < self._competition_end_time
+        return is_permitted and self.limit_bytes <= _MAX_PIECE_BYTES
 
     def _must_yield(self, now: float, congestion: float) -> bool:
         if congestion > _SHORT_QUEUE_CONGESTION:
             self._queue_time = now
-        is_lossy = self._piece_seconds > _SLOW_PIECE_SECONDS > now - self._queue_time
-        is_lossy &= congestion < _LONG_QUEUE_CONGESTION
+        if self.limit_bytes <= _SMALL_LIMIT_BYTES or congestion < self._foreign_congestion:
+            self._foreign_congestion = congestion
+        foreign_seconds = _FOREIGN_WAIT_COUNT * self._foreign_congestion * TARGET_DELAY_SECONDS
+        is_lossy = self._piece_seconds - foreign_seconds > _SLOW_PIECE_SECONDS
+        is_lossy &= now - self._queue_time < _SLOW_PIECE_SECONDS
         tolerated = min(_JITTER_SHARE * self._piece_seconds / TARGET_DELAY_SECONDS, 1.0)
         is_congested = congestion > max(tolerated, _MAX_CONGESTION)
         self._update_competition(now, is_congested)
         if not (is_lossy or is_congested):
             return False
         self._congestion_time = now
-        is_competing = now < self._competition_end_time and self.limit_bytes <= _MAX_PIECE_BYTES
-        return is_lossy or not (is_competing or self._bytes_per_second < self._get_minimum_rate())
+        is_below_minimum = self._bytes_per_second < self._get_minimum_rate()
+        return is_lossy or not (self._is_competing(now) or is_below_minimum)
 
     def _release_slot(self, future: asyncio.Future[None], lease: _Lease, has_arrived: bool) -> None:
         self._leases.pop(future, None)

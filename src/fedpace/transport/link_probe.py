@@ -30,6 +30,9 @@ MAX_AGE_SECONDS = 1.0
 TARGET_DELAY_SECONDS = 0.02
 # A delay that lasts this long is taken for that of a new route.
 _REBASE_SECONDS = 300.0
+# A version that takes even longer is stuck for another reason, and repair may be its remedy.
+_SLOW_STEP_RANGE_SECONDS = 2.0, 30.0
+_MEMORY_SECONDS = 5.0
 _RESET_ON_CLOSE = struct.pack("ii", 1, 0)
 
 
@@ -39,11 +42,29 @@ class LinkState(ctypes.Structure):
     _fields_ = (
         ("delay_seconds", ctypes.c_double),
         ("round_trip_seconds", ctypes.c_double),  # Without a queue, to the nearest probed peer.
+        ("step_seconds", ctypes.c_double),  # For how long a version has been due, or 0.
         ("own_bytes", ctypes.c_int64),  # Of all processes. A rare lost addition does no harm.
         ("update_time", ctypes.c_double),
         ("demand_time", ctypes.c_double),  # When a window of any process last needed the delay.
         ("overload_time", ctypes.c_double),  # When uploads last had a long wait in any process.
+        ("congestion_time", ctypes.c_double),  # When any process last found the link congested.
+        ("join_time", ctypes.c_double),  # When a voter was last seen joining, on a congested link.
     )
+
+    def was_congested(self, now: float) -> bool:
+        return bool(now - self.congestion_time < _MEMORY_SECONDS)
+
+    def is_voter_joining(self, now: float) -> bool:
+        return bool(now - self.join_time < _MEMORY_SECONDS)
+
+    def is_service_delayed(self, now: float) -> bool:
+        """Return whether uploads, a step or a join wait, which may be for this link."""
+        lower, upper = _SLOW_STEP_RANGE_SECONDS
+        return bool(
+            lower < self.step_seconds < upper
+            or now - self.overload_time < _MEMORY_SECONDS
+            or self.is_voter_joining(now)
+        )
 
 
 class PathDelay:

@@ -29,6 +29,8 @@ _logger = structlog.get_logger()
 
 
 class Window(Protocol):
+    can_compete: bool
+
     def update_limit(self, now: float, congestion: float) -> None:
         """`congestion` is 0 on an idle link, and above 1 where transfers delay the ledger."""
 
@@ -71,8 +73,13 @@ class LinkSignal:
             rate = max(detector.bytes_per_second for detector in detectors)
             congestion = foreign.subtract_offset(now, self.read_congestion(now), rate)
             window.limit.set_round_trip(state.round_trip_seconds)
-            window.update_limit(now, max(congestion, plateau_ratio))
+            window.limit.set_ledger_demand(state.step_seconds, state.is_voter_joining(now))
+            window.are_commits_a_signal = self._sends is not None and plateau_ratio <= 1
+            window.update_limit(now, congestion := max(congestion, plateau_ratio))
+            if congestion > 1:
+                state.congestion_time = now
             if self._sends is not None:  # It has its own rules for short queues and new routes.
+                background.can_compete = not state.is_service_delayed(now)
                 background.update_limit(now, self._get_delay_ratio(now))
             if window.needs_signal() or background.needs_signal():
                 state.demand_time = now

@@ -18,7 +18,8 @@ _STALL_SECONDS, _MINIMUM_BYTES = 4.0, 64 << 10
 class TransferProgress:
     """The progress of one or more calls. It asks the kernel only at a deadline."""
 
-    def __init__(self) -> None:
+    def __init__(self, minimum_bytes: int = _MINIMUM_BYTES) -> None:
+        self._minimum_bytes = minimum_bytes
         self._byte_counts: dict[Callable[[], TcpInfo], int] = {}  # At the last progress.
         self._progress_time = -math.inf
 
@@ -37,7 +38,7 @@ class TransferProgress:
         """Return the time until the transfer counts as stalled, which is negative afterward."""
         now = time.monotonic()
         for read_info, byte_count in self._byte_counts.items():
-            if (info := read_info()).transferred_bytes >= byte_count + _MINIMUM_BYTES:
+            if (info := read_info()).transferred_bytes >= byte_count + self._minimum_bytes:
                 self._byte_counts[read_info] = info.transferred_bytes
                 self._progress_time = max(self._progress_time, now - info.idle_seconds)
         return self._progress_time + _STALL_SECONDS - now

@@ -17,6 +17,7 @@ from dataclasses import dataclass, field
 from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.transport.held_requests import hold_request
 from fedpace.transport.plateau import QUICK_SECONDS, Traffic
+from fedpace.transport.start_credit import StartCredit
 from fedpace.transport.window_limit import WindowLimit, WindowUsage
 
 # A slot expires after this long plus its bytes' time, so that a slow device does not occupy it.
@@ -49,11 +50,13 @@ class Slot:
     byte_count: int
     has_started: bool = False
     start_time: float | None = None  # While its body is in progress.
+    body_seconds: float = 0.0
+    is_committing: bool = False
 
     def renew(self, byte_count: int) -> None:
         """Occupy the window again without a wait, for the copies of a payload that has arrived."""
         self.window.end_body(self)
-        self.window.add_lease(self, _COMMIT_LEASE_SECONDS, byte_count)
+        self.window.start_commit(self, byte_count)
 
     def release(self) -> None:
         self.window.end_body(self)
@@ -99,6 +102,10 @@ class TransferWindow:
         self._queues = {kind: _Queue(kind.value) for kind in TransferKind}
         self._waiter_count, self._virtual_time = 0, 0.0
         self._usage = WindowUsage()
+        # Whether too many uploads would delay their commits. Not so if only the bodies share the
+        # full link, as on an embedded node.
+        self.are_commits_a_signal = False
+        self._credit, self._commit_count = StartCredit(), 0
         self.traffic = {TransferKind.UPLOAD: Traffic(), TransferKind.DOWNLOAD: Traffic()}
         self._transfer_retries, self._job_retries = _RetrySchedule(), _RetrySchedule()
 
@@ -113,7 +120,7 @@ class TransferWindow:
         slot = Slot(self, self.traffic[kind], stop - start)
         if start == stop:
             return slot
-        if not self._waiter_count and len(self._leases) < self.limit.count:
+        if not self._waiter_count and self._can_start_transfer():
             self._start_transfer(slot)
             return slot
         self.check_capacity(kind, start)
@@ -176,7 +183,12 @@ class TransferWindow:
                 if not (future := queue.waiters.popleft().future).done():
                     future.set_exception(build_error())
 
-    def add_lease(self, slot: Slot, seconds: float, byte_count: int) -> None:
+    def start_commit(self, slot: Slot, byte_count: int) -> None:
+        self._commit_count += not slot.is_committing
+        slot.is_committing = True
+        self._add_lease(slot, _COMMIT_LEASE_SECONDS, byte_count)
+
+    def _add_lease(self, slot: Slot, seconds: float, byte_count: int) -> None:
         self._leases[slot] = self._lease_time + seconds + byte_count / _LEASE_BYTES_PER_SECOND
         self._usage.max_slot_count = max(self._usage.max_slot_count, len(self._leases))
 
@@ -186,25 +198,42 @@ class TransferWindow:
             self._usage.end_count += 1
             self._usage.byte_count += slot.byte_count
             self._usage.squared_byte_count += slot.byte_count**2
+        if slot.is_committing:
+            slot.is_committing = False
+            self._end_commit(slot)
         self._leases.pop(slot, None)
         self._start_waiters()
 
     def end_body(self, slot: Slot) -> None:
         if slot.start_time is not None:
-            is_quick = self._get_time() - slot.start_time < QUICK_SECONDS
-            slot.start_time = None
+            slot.body_seconds, slot.start_time = self._get_time() - slot.start_time, None
             slot.traffic.active_count -= 1
-            slot.traffic.quick_bytes += slot.byte_count * is_quick
+            slot.traffic.quick_bytes += slot.byte_count * (slot.body_seconds < QUICK_SECONDS)
+
+    def _end_commit(self, slot: Slot) -> None:
+        self._commit_count -= 1
+        self._credit.record_commit(self._get_time(), slot.body_seconds)
+        if self.are_commits_a_signal and slot.body_seconds > _LEASE_SECONDS:
+            self._credit.add_credit(
+                slot.traffic.active_count + self._commit_count,
+                self.limit.get_target_seconds(),
+                self.limit.slot_count + 1,
+            )
+
+    def _can_start_transfer(self) -> bool:
+        return len(self._leases) < self.limit.count or self._credit.count >= 1
 
     def _start_transfer(self, slot: Slot) -> None:
-        self.add_lease(slot, _LEASE_SECONDS, slot.byte_count)
+        if len(self._leases) < self.limit.count:
+            self._add_lease(slot, _LEASE_SECONDS, slot.byte_count)
+        self._credit.record_start()
         slot.has_started, slot.start_time = True, self._get_time()
         slot.traffic.active_count += 1
         slot.traffic.started_bytes += slot.byte_count
         self._usage.start_count += 1
 
     def _start_waiters(self) -> None:
-        while self._waiter_count and len(self._leases) < self.limit.count:
+        while self._waiter_count and self._can_start_transfer():
             queues = (queue for queue in self._queues.values() if queue.waiters)
             queue = min(queues, key=lambda item: item.virtual_time)
             waiter = queue.waiters.popleft()

@@ -11,6 +11,10 @@ _MINIMUM_COUNT = 8.0
 # The limit stays above the transfers that end in this time. So it scales with the link, and no
 # false signal can throttle transfers that take less than this.
 _MINIMUM_SECONDS = 0.5
+# A step's totals are as large as 18 or more uploads, and get one connection's share. So once a step
+# has lasted this long, the floor falls in inverse proportion to its duration, down to this share.
+# _MINIMUM_COUNT matters on slow links, where steps are longest, and falls with the square.
+_STEP_SECONDS, _MINIMUM_FLOOR_SHARE = 1.0, 0.125
 _COMMIT_ROUND_TRIP_COUNT = 6  # Between sites, that time and the slots' grow by this many.
 _RATE_SECONDS, _PEAK_SECONDS = 2.0, 30.0  # The time constants of the rates, and of `peak_rate`.
 _DECREASE_RATIO, _INCREASE_RATIO, _FAST_INCREASE_RATIO = 0.9, 1.05, 1.25  # Per update.
@@ -46,11 +50,20 @@ class WindowLimit:
         self._byte_rate = self._squared_byte_rate = 0.0
         self.slot_count = 0.0  # The recent maximum of the slots in use.
         self._update_time = self._congestion_time = -math.inf
-        self._congested_share, self.time_scale = 0.0, 1.0
+        self._congested_share, self.time_scale, self._floor_share = 0.0, 1.0, 1.0
 
     def set_round_trip(self, seconds: float) -> None:
         """`seconds` is that to the nearest peer with a copy, on an empty path."""
         self.time_scale = 1 + _COMMIT_ROUND_TRIP_COUNT * seconds / _MINIMUM_SECONDS
+
+    def set_ledger_demand(self, step_seconds: float, is_voter_joining: bool) -> None:
+        """`step_seconds` is the duration of the step in progress so far, or 0."""
+        seconds = math.inf if is_voter_joining else step_seconds
+        self._floor_share = max(_STEP_SECONDS / max(seconds, _STEP_SECONDS), _MINIMUM_FLOOR_SHARE)
+
+    def get_target_seconds(self) -> float:
+        """Return how long a transfer may take on a full link, apart from its device's slowness."""
+        return _MINIMUM_SECONDS * self.time_scale * self._floor_share
 
     def update_count(
         self, now: float, congestion: float, usage: WindowUsage, *, has_waiters: bool
@@ -76,8 +89,9 @@ class WindowLimit:
         slow_count = expired_share * min(self.peak_rate, _OVERSHOOT_RATIO * rate)
         slow_count *= _PEAK_RATE_SECONDS
         minimum_count = max(rate * _MINIMUM_SECONDS, slow_count) * self.time_scale
-        self.count = max(self.count, minimum_count, _MINIMUM_COUNT)
-        self.is_exhausted = is_congested and self.count == _MINIMUM_COUNT
+        least_count = _MINIMUM_COUNT * max(self._floor_share**2, _MINIMUM_FLOOR_SHARE)
+        self.count = max(self.count, minimum_count * self._floor_share, least_count)
+        self.is_exhausted = is_congested and self.count <= _MINIMUM_COUNT
 
     def _add_usage(self, now: float, usage: WindowUsage) -> None:
         decay = math.exp((self._update_time - now) / _RATE_SECONDS)

@@ -54,6 +54,7 @@ class Spool:
             bytes,
             timeout_seconds=_PEER_TIMEOUT_SECONDS + transfer_seconds,
             skips_failing_members=True,
+            has_large_answers=True,
         )
         self._discard_on_members = broadcast.register_query(
             "discard_partial",

@@ -11,14 +11,18 @@ from fedpace.ledger.records import Member
 from fedpace.runtime.tasks import start_supervised_task
 from fedpace.server.replica.replica import Replica
 from fedpace.transport.calls import Call
+from fedpace.transport.link_probe import LinkState
 from fedpace.transport.peer_calls import send_call, serve_call
 from fedpace.transport.peers import PeerClient, PeerServer
+from fedpace.transport.progress import TransferProgress
 
 _Query = TypeVar("_Query")
 _Answer = TypeVar("_Answer")
 
 # For a member whose heartbeats fail. It may have returned since the last one.
 SILENT_TIMEOUT_SECONDS = 0.5
+# A large answer has begun with this many bytes. On a full link, it gets that much longer to begin.
+_PROGRESS_BYTES, _FULL_LINK_SECONDS = 8 << 10, 4.0
 
 
 async def _collect_answers(
@@ -47,6 +51,7 @@ class Broadcast:
     ) -> None:
         self._replica, self._peer_server, self._peer_client = replica, peer_server, peer_client
         self.is_slow: Callable[[], bool] = lambda: False  # In a cluster, the node's monitor tells.
+        self.link = LinkState()  # A serving node replaces it by the one that its processes share.
 
     def register_query(
         self,
@@ -57,6 +62,7 @@ class Broadcast:
         *,
         timeout_seconds: float = 2.0,
         skips_failing_members: bool = False,
+        has_large_answers: bool = False,
         list_silent_names: Callable[[list[_Answer]], Collection[str]] | None = None,
     ) -> Callable[[_Query], Awaitable[dict[str, _Answer | None]]]:
         """Serve `answer_query` to peers, and return a function that calls it on all members.
@@ -64,6 +70,8 @@ class Broadcast:
         With `skips_failing_members`, no query waits for a member that failed one within twice
         `timeout_seconds`. One at a time still calls it, to notice its recovery. A slow node fails
         such queries on purpose, since its late answers would delay every caller.
+
+        With `has_large_answers`, a call continues beyond `timeout_seconds` while its bytes move.
 
         `list_silent_names` gets the answers so far. A query waits only SILENT_TIMEOUT_SECONDS for
         the members that it returns.
@@ -82,8 +90,12 @@ class Broadcast:
             return None
 
         async def call_member(client: PeerClient, member: Member, query: _Query) -> _Answer | None:
+            seconds, progress = timeout_seconds, None
+            if has_large_answers:
+                seconds += _FULL_LINK_SECONDS * self.link.was_congested(time.monotonic())
+                progress = TransferProgress(_PROGRESS_BYTES)
             try:
-                answer = await send_call(client, member, call, query, timeout_seconds)
+                answer = await send_call(client, member, call, query, seconds, progress)
             except UnavailableError:
                 if skips_failing_members:
                     skip_deadlines[member.name] = time.monotonic() + 2 * timeout_seconds

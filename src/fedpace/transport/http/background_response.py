@@ -2,6 +2,8 @@
 
 import asyncio
 import time
+from collections.abc import Callable
+from functools import partial
 
 from fedpace.model.encoding import ByteBuffer
 from fedpace.transport.background_window import LEASE_SECONDS, BackgroundWindow
@@ -9,19 +11,35 @@ from fedpace.transport.socket_stream import SocketStream
 
 _FIRST_POLL_SECONDS, _MAX_POLL_SECONDS = 0.001, 0.01
 _DELAYED_BYTES = 4096  # The client may delay its acknowledgement of the last segments.
+# The next piece follows without waiting, so that the connection keeps its share of a shared link.
+_MAX_UNACKNOWLEDGED_COUNT = 3
 
 
 async def send_in_background(
     stream: SocketStream, window: BackgroundWindow, head: bytes, body: ByteBuffer, deadline: float
 ) -> None:
     remainder, parts = memoryview(body), list[ByteBuffer]([head])
-    while remainder:
-        piece = remainder[: window.compute_piece_bytes()]
-        async with window.hold_slot(len(piece)):
-            expected_bytes = stream.read_tcp_info().transferred_bytes + len(piece) - _DELAYED_BYTES
+    expected_bytes = stream.read_tcp_info().transferred_bytes - _DELAYED_BYTES
+    waits: list[asyncio.Task[None]] = []
+    try:
+        while remainder:
+            if len(waits) == _MAX_UNACKNOWLEDGED_COUNT:
+                await waits.pop(0)
+            piece = remainder[: window.compute_piece_bytes()]
+            release_slot = await window.acquire_slot(len(piece))
+            expected_bytes += len(piece)
+            waits.append(asyncio.create_task(_wait_for_acknowledgement(stream, expected_bytes)))
+            waits[-1].add_done_callback(partial(_end_piece, release_slot))
             await stream.send_parts([*parts, piece], deadline)
-            await _wait_for_acknowledgement(stream, expected_bytes)
-        remainder, parts = remainder[len(piece) :], []
+            remainder, parts = remainder[len(piece) :], []
+        await asyncio.gather(*waits)
+    finally:
+        for wait in waits:
+            wait.cancel()
+
+
+def _end_piece(release_slot: Callable[[bool], None], wait: asyncio.Task[None]) -> None:
+    release_slot(not wait.cancelled())
 
 
 async def _wait_for_acknowledgement(stream: SocketStream, expected_bytes: int) -> None:

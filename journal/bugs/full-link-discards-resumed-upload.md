@@ -1,0 +1,11 @@
+# On a slow or full link, another node answered offset 0 for an interrupted upload
+
+**Found by** an independent tester (a model), overload. On idle links of 25 Mbit/s, a second node found none of an upload's 7 MB in three queries. On overloaded links, up to 23 of 119 uploads of 205 KB started over.
+
+**Cause.** The call that fetches the bytes had 1 s, plus the payload at 10 MB/s. A timeout counted as "no bytes", and skipped that node for other devices too.
+
+**Fix.** The call continues while 8 KB arrive every 4 s. If the node's link has just been congested, the answer also gets 4 s more to begin.
+
+**Cost.** On a congested link, the first offset queries after a node has fallen silent wait 5 s instead of 1.
+
+**Test.** `test_fetch_of_earlier_bytes_outlasts_its_timeout_while_they_move`.
