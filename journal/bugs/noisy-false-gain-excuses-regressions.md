@@ -23,7 +23,14 @@ A third of the fleet is sometimes half of a sample, and then no outlier. The las
 
 **Rejected, by argument.** Comparing the sum of the accepted gains with the measured served loss needs no matching, but that mean has an error of 25% in a small trial, and a drift changes it too.
 
-**Still open.** A third of the validators with a false gain within the others' noise excused up to 14% (40 validators, an expected failure).
+**A gain within the others' noise** was never an outlier, so it was never stored, and a third of the validators excused up to 14%. An acceptance now also stores a gain that 15% of its reports share. These are the worst of four seeds, with 40 and 500 validators, and include [the tolerance for recurring gains](recurring-gain-is-withheld.md).
+
+| False report | A third, before | After | A fifth, before | After |
+|---|---|---|---|---|
+| 0.40 and 0.36, 1% of noise | 1.14, 1.13 | 1.02, 1.01 | 1.03, 1.03 | 1.02, 1.01 |
+| 9.0 and 8.5, 1% of noise | 1.03, 1.12 | 1.02, 1.01 | 1.02, 1.01 | 1.04, 1.02 |
+| 1.0 and 0.6, 10% of noise | 1.01, 1.02 | 1.01, 1.02 | 1.00, 1.06 | 1.03, 1.04 |
+| Half of the true loss for the candidate | 1.04, 1.03 | 1.05, 1.02 | 1.02, 1.06 | 1.05, **1.06** |
 
 **Cost.** A minority whose data drifts, so that it really repeats the same gain, counts only when that gain has grown. In 16 synthetic runs in which only a minority really gained, the mean served loss over the newest one's was up to 0.07 higher in two runs, and within 0.02 in the others.
 

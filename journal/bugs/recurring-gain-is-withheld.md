@@ -8,8 +8,24 @@
 
 **Fix.** Faulty firmware claims its gain in every trial. A stored gain now expires after 64 reports without one near it, or twice the validators if those are fewer.
 
-**Limit.** A gain that recurs before that many reports is still discarded, for as long as it is reported. Firmware with a constant gain sends the same reports.
-
 **Cost.** False gains that differ by device are forgotten sooner. With a third of the validators, the worst of six runs rose from 1.02 to 1.08 times the lowest loss; with a fifth, from 1.03 to 1.05.
 
-**Test.** `test_recurring_gain_of_a_minority_is_served`, and an expected failure for the limit.
+**Second fix** (format 5). A gain that recurred sooner was still discarded, for as long as it was reported.
+
+- Such reports may be true or false, so the gate now serves what is right in both cases: a candidate whose whole sample shows a gain, if the other reports rule out a harm beyond the 3% that all tolerated candidates share.
+- A stored gain also expires once half of its devices, and at least three, have reported without it.
+
+A quarter of the validators gains 91% in each season. The cells count the served seasons in six hours, for three seeds.
+
+| Versions per season; cost to the rest | Seasons | 40 validators, before | After | 3,000 validators, before | After |
+|---|---|---|---|---|---|
+| 3; 1% | 9 | 4, 6, 6 | 8, 9, 8 | 3, 3, 5 | 5, 4, 8 |
+| 3; none | 9 | 7, 7, 8 | 8, 9, 8 | 2, 5, 9 | 8, 5, 8 |
+| 1; 1% | 24 | 3, 1, 1 | 3, 3, 4 | 1, 1, 1 | 4, 3, 2 |
+| 1; none | 24 | 15, 15, 10 | 13, 15, 16 | 6, 7, 7 | 12, 6, 7 |
+
+With eight validators, at most 2 of 9 seasons were served before and after. That was not traced.
+
+**Limit.** If every trial shows the same gain and a cost to the rest, the costs use up the 3%. Swapping the two versions in a request would expose the firmware, but a device predicts with the first of them.
+
+**Tests.** `test_recurring_gain_of_a_minority_is_served` and `test_gain_that_recurs_in_the_next_trial_is_served`, which has an expected failure for the limit.

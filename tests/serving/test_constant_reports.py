@@ -24,11 +24,6 @@ def halve_candidate(generator, served_loss, candidate_loss):
     return [served_loss, candidate_loss / 2]
 
 
-_WITHIN_NOISE = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="the false gain is no outlier among the others"
-)
-
-
 @pytest.mark.parametrize(
     ("device_count", "modulus", "falsify_losses"),
     [
@@ -36,7 +31,7 @@ _WITHIN_NOISE = pytest.mark.xfail(
         (500, 5, create_constant(1.0, 0.6, 0.1)),
         (500, 3, create_constant(9.0, 8.5, 0.01)),
         (40, 5, halve_candidate),
-        pytest.param(40, 3, create_constant(0.4, 0.36, 0.01), marks=_WITHIN_NOISE),
+        (40, 3, create_constant(0.4, 0.36, 0.01)),
     ],
     ids=["constant", "noisy", "third", "proportional", "small_gain_of_a_third"],
 )
@@ -82,20 +77,31 @@ def test_recurring_gain_of_a_minority_is_served(device_count):
     assert {version // 10 for version in driver.served_versions[1:]} == {0, 1, 2, 3}
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a constant gain looks the same")
-def test_gain_that_recurs_in_the_next_trial_is_served():
-    """Each version fits the minority's data of its time, at a small cost to the rest."""
+def run_drifting_minority(cost, hours):
+    """Each version fits the minority's data of its time, and `cost` is what the rest reports."""
     fleet = create_validators(40)
     minority = set(fleet[::4])
 
     def get_loss(validator, version):
         is_fitted = version > driver.metadata.inference_version
-        return (0.1 if is_fitted else 1.1) if validator in minority else 0.1 + 0.001 * is_fitted
+        return (0.1 if is_fitted else 1.1) if validator in minority else 0.1 + cost * is_fitted
 
     driver = GateDriver(fleet, get_loss, noise=0.002)
     driver.check_in(fleet[0])
-    driver.run_fleet(2 * HOUR, check_in_seconds=10, version_seconds=900)
-    assert driver.metadata.inference_version > 1
+    driver.run_fleet(hours * HOUR, check_in_seconds=10, version_seconds=900)
+    return driver
+
+
+_ADDED_COST = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the costs to the rest count as if they added up"
+)
+
+
+@pytest.mark.parametrize(
+    ("cost", "min_count"), [(0.001, 2), (0.0001, 7), pytest.param(0.001, 7, marks=_ADDED_COST)]
+)
+def test_gain_that_recurs_in_the_next_trial_is_served(cost, min_count):
+    assert len(run_drifting_minority(cost, 2).served_versions[1:]) >= min_count
 
 
 @pytest.mark.parametrize("device_count", [40, 200])

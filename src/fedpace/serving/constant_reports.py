@@ -23,6 +23,8 @@ _TOLERANCE_SHARE, _WIDE_TOLERANCE_SHARE = 0.25, 0.75
 _CLAIMED_TOLERANCE_SHARE = 0.4  # Below a half, no report without a gain is that close.
 _CEASED_SHARE = 0.25  # Of the devices that claimed a gain. An honest one can be near by chance.
 _CLUSTER_SHARE, _CLUSTER_COUNT = 0.15, 4  # So many reports are not near one gain by chance.
+_MAX_CENTER_COUNT = 32  # So many reports lack such a cluster with a probability of 0.6%.
+_CEASED_COUNT = 3  # With so many, and twice that share, no further reports are needed.
 
 
 def record_constants(gate: ServingGate, trial: Comparison) -> None:
@@ -43,6 +45,11 @@ def record_constants(gate: ServingGate, trial: Comparison) -> None:
             # A constant that is still reported moves to the end, so that it is dropped last.
             constant = _find_constant(constants, pair, limit) or ClaimedGain(*pair[1:])
             constants = [item for item in constants if item != constant] + [constant]
+    for pair in pairs[:_MAX_CENTER_COUNT]:
+        gain = ClaimedGain(*pair[1:])
+        is_new = not any(_is_near(pair, item) for item in constants)
+        if pair.candidate < pair.served < MAX_LOSS and is_new and _has_cluster(pairs, gain):
+            constants = [*constants, gain]
     gate.accepted_constants = [
         _add_claims(item, pairs_by_device) or item for item in constants[-_MAX_CONSTANT_COUNT:]
     ]
@@ -63,7 +70,10 @@ def expire_constants(gate: ServingGate, trial: Comparison, validator_count: int)
             name for name in item.device_ids if name in pairs or name in item.ceased_ids
         )
         count = min(item.absent_count + len(pairs), _MAX_ABSENT_COUNT)
-        if count < max(max_count, 1) or len(ceased_ids) < _CEASED_SHARE * len(item.device_ids):
+        min_count = _CEASED_SHARE * len(item.device_ids)
+        if count < max(max_count, 1):
+            min_count = max(2 * min_count, _CEASED_COUNT)
+        if len(ceased_ids) < min_count:
             constants.append(item._replace(absent_count=count, ceased_ids=ceased_ids))
     gate.accepted_constants = constants
 
@@ -73,11 +83,9 @@ def remove_constants(gate: ServingGate, pairs: list[LossPair]) -> list[LossPair]
     counts = Counter(pair[1:] for pair in pairs)
     if not gate.accepted_constants or 2 * sum(n == 1 for n in counts.values()) <= len(pairs):
         return pairs
-    constants, min_count = gate.accepted_constants, max(_CLUSTER_SHARE * len(pairs), _CLUSTER_COUNT)
+    constants = gate.accepted_constants
     # A large minority can be half of a sample, and is then no outlier.
-    clusters = [
-        item for item in constants if sum(_is_near(pair, item) for pair in pairs) >= min_count
-    ]
+    clusters = [item for item in constants if _has_cluster(pairs, item)]
     others = [pair for pair in pairs if not any(_is_near(pair, item) for item in clusters)]
     if 3 * len(others) > len(pairs):
         pairs = others
@@ -90,6 +98,11 @@ def remove_constants(gate: ServingGate, pairs: list[LossPair]) -> list[LossPair]
     is_widened = bool(clusters) or 2 * repeated_count > len(outliers)
     share = _WIDE_TOLERANCE_SHARE if is_widened else _TOLERANCE_SHARE
     return [pair for pair in pairs if not _find_constant(constants, pair, limit, share)] or pairs
+
+
+def _has_cluster(pairs: list[LossPair], gain: ClaimedGain) -> bool:
+    min_count = max(_CLUSTER_SHARE * len(pairs), _CLUSTER_COUNT)
+    return sum(_is_near(pair, gain) for pair in pairs) >= min_count
 
 
 def _add_claims(gain: ClaimedGain, pairs: dict[str, LossPair]) -> ClaimedGain | None:

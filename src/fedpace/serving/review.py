@@ -292,14 +292,17 @@ class Reviewer(abc.ABC):
         ratio = max(ratio * count / len(self._trial.invitations), REQUEST_MARGIN)
         return None if self._request_more(ratio) else DecisionReason.NOT_BETTER
 
-    def _is_harmless(self, change: Mean, pessimistic: Mean, scale: float) -> bool:
+    def _is_harmless(
+        self, change: Mean, pessimistic: Mean, scale: float, *, is_gain_claimed: bool = False
+    ) -> bool:
         """Return whether a gain is likelier than not, and a material regression is ruled out."""
         normal_value = max(self._normal_value, WORSE_NORMAL_VALUE)
         bound = min(item.get_upper_bound(normal_value) for item in (change, pessimistic))
         is_likely = change.value < 0 or (
             not self._is_validation and self._sample.long_gap_count is None
         )
-        return is_likely and bound < (MAX_LOSS_EXCESS - self._gate.loss_excess) * scale
+        margin = (MAX_LOSS_EXCESS - self._gate.loss_excess) * scale
+        return (is_likely or is_gain_claimed) and bound < margin
 
 
 def is_promising(*changes: Mean) -> bool:

@@ -90,6 +90,10 @@ class ValidationReviewer(Reviewer):
         ]
         invitations, is_format_4 = self._trial.invitations.values(), self._is_format_4
         kept = remove_constants(gate, pairs)
+        # A repeated gain can be true, so it suffices if the other reports rule out a material harm.
+        is_gain_claimed = len(kept) < len(pairs) and (
+            estimate_paired_losses(pairs, gate.mean_loss).unlimited.value < 0
+        )
         if not (is_format_4 or has_failures):
             kept = [pair for pair in kept if pair.candidate < MAX_LOSS] or kept
         loss = review.loss = estimate_paired_losses(kept, gate.mean_loss, is_format_4=is_format_4)
@@ -131,7 +135,10 @@ class ValidationReviewer(Reviewer):
         is_better = self._shows_gain(loss, normal_value) or (is_last and self._has_clear_gain(loss))
         scale = abs(loss.estimate.served_loss)
         review.change_ratio = compute_change_ratio(loss.limited, scale)
-        if not (is_better or self._is_harmless(loss.unlimited, loss.pessimistic, scale)):
+        is_harmless = self._is_harmless(
+            loss.unlimited, loss.pessimistic, scale, is_gain_claimed=is_gain_claimed
+        )
+        if not (is_better or is_harmless):
             if is_last or (
                 self._sample.is_settled
                 and self._duration_seconds >= _DURATION_RATIO * age_seconds
