@@ -245,6 +245,24 @@ async def test_repair_of_two_parts_keeps_the_bytes_between_them(start_stores: St
     assert cluster.list_copies(extent) == VOTERS
 
 
+@pytest.mark.parametrize("field", ["receipts", "snapshot"])
+async def test_read_of_a_missing_part_restores_its_whole_extent(
+    start_maintained: StartMaintained, field: str
+) -> None:
+    """The rest of the extent is in the part's last block, where zeros would look corrupt."""
+    cluster = await start_maintained()
+    await _upload_updates(cluster, 3)
+    extent, store = getattr(await cluster.seal_history(), field), cluster.stores["node3"]
+    await wait_until_async(lambda: store.status.verified_sequence == cluster.metadata.sequence)
+    data, files = (await store.read(extent))[:100], store.locations.disk.files
+    part = msgspec.structs.replace(extent, length=len(data), checksum=compute_checksum(data))
+    files.delete_file(extent.file_name)
+    assert await store.read(part) == data
+    await wait_until_async(lambda: files.read_extent(part) is not None)
+    assert await store.repairer.find_damaged([extent]) == []
+    assert store.get_status().corrupt_count == 0
+
+
 @pytest.mark.parametrize("is_sealed", [False, True])
 async def test_later_walk_restores_a_file_that_was_truncated_after_its_verification(
     start_maintained: StartMaintained, is_sealed: bool

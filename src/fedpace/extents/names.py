@@ -42,5 +42,10 @@ def has_kind(name: str, kind: FileKind) -> bool:
     return name.partition("-")[0] == kind
 
 
+def has_parts(name: str) -> bool:
+    """Return whether a read may address only a part of one of the file's extents."""
+    return has_kind(name, "ledger") or has_kind(name, "snapshot")
+
+
 def has_weights(name: str) -> bool:
     return has_kind(name, "model") or has_kind(name, "rollback")

@@ -40,6 +40,8 @@ class RepairQueue:
         self._confirm_write = confirm_write
         self._due_times: OrderedDict[Extent, float] = OrderedDict()
         self._due_extents: dict[Extent, None] = {}
+        # By file name: a range with a hole that may be only a part of an extent, and its due time.
+        self._incomplete_ranges: dict[str, tuple[Extent, float]] = {}
         self._taken_count = 0  # Of the last batch, which is in progress until the next is taken.
         # While this is set, some copies may be missing that the queue does not list.
         self.needs_scan = True
@@ -68,6 +70,21 @@ class RepairQueue:
             self.needs_scan = True
         else:
             self._due_times.setdefault(extent, self.compute_due_time())
+
+    def add_incomplete_range(self, extent: Extent) -> None:
+        """It is thread-safe. Only a walk may repair this range, since it knows the whole extent.
+
+        Writing one part would fill the rest of its first and last block with zeros, and the parts
+        in those blocks would then count as stored and corrupt.
+        """
+        if len(self._incomplete_ranges) < MAX_QUEUE_LENGTH:
+            self._incomplete_ranges.setdefault(extent.file_name, (extent, self.compute_due_time()))
+
+    def take_incomplete_ranges(self, time_seconds: float) -> list[Extent]:
+        """Return those that were due at the monotonic `time_seconds`."""
+        items = self._incomplete_ranges.copy().items()
+        names = [name for name, (_, due_time) in items if due_time <= time_seconds]
+        return [self._incomplete_ranges.pop(name)[0] for name in names]
 
     def take_due_extents(self, max_count: int) -> list[Extent]:
         """Return the newest first, since a publication is more likely to need those."""

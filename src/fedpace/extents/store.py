@@ -18,7 +18,7 @@ from fedpace.extents.bandwidth import MinimumRate
 from fedpace.extents.config import StorageConfig
 from fedpace.extents.copy_locations import CopyLocations
 from fedpace.extents.disk import LocalDisk
-from fedpace.extents.names import FileKind
+from fedpace.extents.names import FileKind, has_parts
 from fedpace.extents.placement import COPY_COUNT, Placement
 from fedpace.extents.reader import ExtentReader
 from fedpace.extents.remote import RemoteDisks, add_handlers
@@ -273,8 +273,12 @@ class ExtentStore:
 
     def _read_copy(self, extent: Extent) -> memoryview | None:
         """Raise OSError where a lack of descriptors or memory leaves the copy's state unknown."""
-        data = self.locations.disk.files.read_extent(extent)
+        files = self.locations.disk.files
+        data = files.read_extent(extent)
         is_known_loss = extent.file_name in self.lost_file_names
         if data is None and not is_known_loss and self.locations.is_holder(extent):
-            self.repair_queue.add_extent(extent)
+            if has_parts(extent.file_name) and files.find_incomplete_ranges([extent]):
+                self.repair_queue.add_incomplete_range(extent)
+            else:
+                self.repair_queue.add_extent(extent)
         return data

@@ -62,6 +62,7 @@ class ReplicaChecker:
         self._failures: dict[Extent, bool] = {}
         # When a repair last found no good copy. A pruned extent is in no walk's failures.
         self._loss_times: dict[Extent, float] = {}
+        self._hole_times: dict[str, float] = {}  # When a hole in each file last requested a walk.
         self._retry_seconds, self._retry_time = 0.0, math.inf
         self._had_free_space = True
         self._fetch_seconds = 0.0  # Of the current walk.
@@ -77,6 +78,7 @@ class ReplicaChecker:
         start_time = time.monotonic()
         if not (extents := store.repair_queue.take_due_extents(_QUEUE_BATCH_SIZE)):
             self._extend_verified_prefix(start_time)
+            await self._request_walk_for_holes(start_time)
         if unconfirmed := [extent for extent in extents if not self._is_obsolete(extent)]:
             try:
                 damaged = await store.repairer.find_damaged(
@@ -153,6 +155,24 @@ class ReplicaChecker:
             self._queued_prefix = queue.compute_due_time(), self._capture_prefix()
         elif handled_time >= self._queued_prefix[0]:
             self._set_verified_prefix(self._queued_prefix[1])
+
+    async def _request_walk_for_holes(self, handled_time: float) -> None:
+        """Most holes that reads found are filled by the queue, or by a walk that is running."""
+        queue, disk = self._store.repair_queue, self._store.locations.disk
+        ranges = queue.take_incomplete_ranges(handled_time)
+        if not ranges or not self._is_walk_complete:
+            return
+        # Two nodes that lack the same range would otherwise keep requesting each other's walks.
+        self._hole_times = {
+            file_name: request_time
+            for file_name, request_time in self._hole_times.items()
+            if request_time > handled_time - _MAX_RETRY_SECONDS
+        }
+        for item in await disk.run_read(disk.files.find_incomplete_ranges, ranges):
+            if item.file_name not in self._hole_times and not self._is_obsolete(item):
+                self._hole_times[item.file_name] = handled_time
+                self._suspect_files.add(item.file_name)
+                queue.needs_scan = True
 
     async def _walk_history(self) -> int:
         """Return the number of extents that are still missing."""
