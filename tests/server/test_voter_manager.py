@@ -111,3 +111,22 @@ async def test_voter_whose_join_has_stalled_or_failed_is_replaced(phase, stalled
     supervisor.client.read_status.return_value = status
     await manager._make_next_change()
     assert supervisor.changes.remove_voter.call_args.args[0] == "c"
+
+
+async def test_voter_whose_long_join_has_just_ended_stays():
+    manager, supervisor = create_manager("abc", {"a": "bc", "b": "ac"})
+    manager._observations["c"] = Observation(answering_seconds=100, not_voting_seconds=60)
+    supervisor.client.read_status.return_value = SupervisorStatus("running", "", "", is_voting=True)
+    await manager._make_next_change()
+    supervisor.changes.remove_voter.assert_not_called()
+
+
+async def test_invitation_does_not_wait_for_an_earlier_successor_that_was_removed():
+    manager, supervisor = create_manager("abc", {"a": "b", "b": "a"})
+    manager._invited_node = manager._replica.state.members["c"]
+    await manager._make_next_change()
+    _, later = create_manager("ab", {})
+    supervisor.client.voters, supervisor.changes.state = later.client.voters, later.changes.state
+    await manager._make_next_change()
+    supervisor.client.is_joining.assert_not_called()
+    assert supervisor.client.invite_node.call_count == 1

@@ -17,10 +17,13 @@ DAY_SECONDS = 86_400
 def create_planner(
     layout, *, removed=None, lost="", leaving=(), removal_times=None, **observations
 ):
-    """Each letter of `layout` is the domain of a node n0, n1, ..., in upper case on a voter."""
+    """Each letter of `layout` is the domain of a node n0, n1, ..., in upper case on a voter.
+
+    A U declares no domain.
+    """
     members = {}
     for index, letter in enumerate(layout):
-        member = Member(f"n{index}", "", 0, 0, failure_domain=letter.lower())
+        member = Member(f"n{index}", "", 0, 0, failure_domain=letter.lower().strip("u"))
         members[member.name] = member.add_etcd_ports() if letter.isupper() else member
     roster = create_roster(members.values())
     roster = roster.replace_nodes(members.values(), set(roster.voter_names) - {removed})
@@ -104,20 +107,20 @@ def test_node_that_ignores_its_invitation_does_not_block_the_others():
     assert plan_invitations("ABCca", 4) == ["n4", "n3"]
 
 
-@pytest.mark.parametrize(("removal_count", "expected"), [(1, []), (2, []), (3, ["n3"])])
-def test_vacant_vote_waits_briefly_for_a_domain_that_has_just_returned(removal_count, expected):
+@pytest.mark.parametrize("removal_count", [1, 2, 3])
+def test_vacant_vote_waits_briefly_for_a_domain_that_has_just_returned(removal_count):
     planner = create_planner(
         "ABCa",
         removed="n2",
         removal_times={"n2": [DAY_SECONDS - 1] * removal_count},
         n2=Observation(answering_seconds=0.5),
     )
-    assert planner.plan_invitations() == expected
+    assert planner.plan_invitations() == []
 
 
 def test_vote_moves_to_a_domain_without_one_once_its_node_is_stable():
-    assert create_planner("ABAc", n3=Observation(answering_seconds=1.9)).plan_removal() is None
-    removal = create_planner("ABAc", n3=Observation(answering_seconds=2)).plan_removal()
+    assert create_planner("ABAc", n3=Observation(answering_seconds=0.9)).plan_removal() is None
+    removal = create_planner("ABAc", n3=Observation(answering_seconds=1)).plan_removal()
     assert (removal.name, removal.successors) == ("n2", ["n3"])
     assert create_planner("ABAb").plan_removal() is None
 
@@ -134,19 +137,35 @@ def test_returned_domain_regains_its_vote_within_ten_seconds(is_stopped):
     assert removal.successors == ["n2"]
 
 
-@pytest.mark.parametrize(("removal_count", "delay_seconds"), [(1, 2), (2, 8), (3, 600), (9, 600)])
+@pytest.mark.parametrize("removal_count", [1, 2, 3, 9])
 @pytest.mark.parametrize("former_name", ["n1", "n2"])
-def test_only_its_own_partitions_delay_a_node_and_by_ten_minutes_at_most(
-    removal_count, delay_seconds, former_name
-):
+def test_earlier_partitions_do_not_delay_a_returned_domain(removal_count, former_name):
     def plan_removal(seconds):
         times = dict.fromkeys(["n1", "n3"], [DAY_SECONDS - 1] * 3) | {"n2": [1.0] * removal_count}
         planner = create_planner("ABcA", removal_times=times, n2=Observation(seconds))
         state = msgspec.structs.replace(planner.state, former_voter=planner.members[former_name])
         return dataclasses.replace(planner, state=state).plan_removal()
 
-    assert plan_removal(delay_seconds - 0.1) is None
-    assert plan_removal(delay_seconds).successors == ["n2"]
+    assert plan_removal(0.9) is None
+    assert plan_removal(1).successors == ["n2"]
+    options = {"removal_times": {"n2": [1.0] * removal_count}, "n2": Observation(1)}
+    assert create_planner("ABC", removed="n2", **options).plan_invitations() == ["n2"]
+
+
+@pytest.mark.parametrize("stand_in", [Observation(100, 0, 3), Observation(0, 3, 3)])
+def test_returned_domain_waits_for_no_stand_in_that_is_joining_or_restarting(stand_in):
+    assert create_planner("ABcA", n3=stand_in).plan_removal().successors == ["n2"]
+    assert create_planner("ABcA", removed="n3", n3=stand_in).plan_invitations() == ["n2"]
+
+
+def test_move_fails_if_the_domain_is_cut_off_again_during_its_join():
+    planner = create_planner("ABcA")
+    times = planner.build_removal_times(planner.plan_removal())
+    planner = create_planner("ABCa", removal_times=times, n2=Observation(0, 15, 18))
+    times = planner.build_removal_times(planner.plan_removal())
+    planner = create_planner("ABcA", removal_times=times)
+    assert dataclasses.replace(planner, now_seconds=DAY_SECONDS + 29).plan_removal() is None
+    assert dataclasses.replace(planner, now_seconds=DAY_SECONDS + 30).plan_removal()
 
 
 def test_failed_move_is_retried_ever_more_rarely_until_one_succeeds():
@@ -183,27 +202,20 @@ def test_earlier_pauses_delay_no_vote_that_uploads_wait_for():
     assert create_planner("AABb", removed="n2", **options).plan_invitations() == ["n3"]
 
 
-@pytest.mark.parametrize(("layout", "max_count"), [("ABC", 4), ("ABCa", 2)])
-def test_flapping_node_regains_its_vote_only_a_few_times_a_day(layout, max_count):
-    """n2 answers for 5 minutes and is then removed. Alone, it takes a vacant vote."""
+def test_flapping_node_without_a_declared_domain_regains_its_vote_only_a_few_times_a_day():
+    """n2 answers for 5 minutes and is then removed."""
     absent = Observation(absent_seconds=300, not_voting_seconds=300)
     removal_times, promotion_count, has_vote = {}, 0, True
     for now_seconds in range(320, DAY_SECONDS, 320):
         if has_vote:
-            planner = create_planner(layout, removal_times=removal_times, n2=absent)
+            planner = create_planner("UUU", removal_times=removal_times, n2=absent)
             planner = dataclasses.replace(planner, now_seconds=now_seconds - 300)
             removal_times = planner.build_removal_times(planner.plan_removal())
         options = {"removal_times": removal_times, "n2": Observation(answering_seconds=300)}
-        if len(layout) == 3:
-            planner = create_planner(layout, removed="n2", **options)
-            has_vote = bool(
-                dataclasses.replace(planner, now_seconds=now_seconds).plan_invitations()
-            )
-        else:
-            planner = create_planner("ABcA", **options)
-            has_vote = bool(dataclasses.replace(planner, now_seconds=now_seconds).plan_removal())
+        planner = create_planner("UUU", removed="n2", **options)
+        has_vote = bool(dataclasses.replace(planner, now_seconds=now_seconds).plan_invitations())
         promotion_count += has_vote
-    assert 0 < promotion_count <= max_count
+    assert 0 < promotion_count <= 4
 
 
 @pytest.mark.parametrize(
@@ -218,7 +230,7 @@ def test_vote_leaves_a_full_disk_if_no_domain_loses_its_voter(layout, expected):
 
 def test_removals_are_forgotten_after_a_day():
     options = {"removed": "n2", "n2": Observation(answering_seconds=1)}
-    assert create_planner("ABC", removal_times={"n2": [1.0]}, **options).plan_invitations() == []
-    assert create_planner("ABC", removal_times={"n2": [0.0]}, **options).plan_invitations() == [
+    assert create_planner("UUU", removal_times={"n2": [1.0]}, **options).plan_invitations() == []
+    assert create_planner("UUU", removal_times={"n2": [0.0]}, **options).plan_invitations() == [
         "n2"
     ]

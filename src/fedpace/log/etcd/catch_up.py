@@ -176,8 +176,29 @@ class CatchUp:
         """Return the new learner's ID and the member list that includes it."""
         gateway, voter = self._gateway, self._member.voter
         await run_to_completion(self._member.directory.require_free_space)
-        await self._validate_release(others)
-        await self._check_other_machines(current, others)
+        check_pair = partial(self._check_pair, current, others)
+        isolate_pair = partial(self._changes.isolate_pair, current, others)
+        if len(current.members) > len(others):  # The checks precede the removal.
+            await check_pair()
+            settled = await isolate_pair()
+        else:
+            _, settled = await asyncio.gather(check_pair(), isolate_pair())
+        reach_failpoint("gate.after_remove")
+        self._record_progress()
+        member_id = await self._changes.add_learner(settled, voter, others)
+        reach_failpoint("gate.after_add")
+        # etcd compares its `--initial-cluster` with the list of either peer.
+        barriers = asyncio.gather(*(keyspace.commit_barrier(gateway, other) for other in others))
+        _, (_, members) = await asyncio.gather(barriers, self._changes.read_membership())
+        if all(item.id != member_id for item in members):
+            raise UnavailableError(f"the learner of node={voter.name} was removed again")
+        return member_id, InitialCluster(membership.map_peer_urls(members, [voter, *others]))
+
+    async def _check_pair(self, current: Membership, others: list[Member]) -> None:
+        gateway = self._gateway
+        await asyncio.gather(
+            self._validate_release(others), self._check_other_machines(current, others)
+        )
         if self._is_leader_suspect:
             self._is_leader_suspect = False
             await membership.swap_leader(gateway, others)
@@ -191,17 +212,6 @@ class CatchUp:
         except UnavailableError:  # From here it takes a round trip for every 127 records.
             await verify_records(gateway, leader)
         self._record_progress()
-        settled = await self._changes.isolate_pair(current, others)
-        reach_failpoint("gate.after_remove")
-        self._record_progress()
-        member_id = await self._changes.add_learner(settled, voter, others)
-        reach_failpoint("gate.after_add")
-        # etcd compares its `--initial-cluster` with the list of either peer.
-        await asyncio.gather(*(keyspace.commit_barrier(gateway, other) for other in others))
-        members = (await self._changes.read_membership()).members
-        if all(item.id != member_id for item in members):
-            raise UnavailableError(f"the learner of node={voter.name} was removed again")
-        return member_id, InitialCluster(membership.map_peer_urls(members, [voter, *others]))
 
     async def _check_other_machines(self, current: Membership, others: list[Member]) -> None:
         """Raise if a member that this node would replace still runs at another address."""
@@ -215,9 +225,8 @@ class CatchUp:
     async def _validate_release(self, others: list[Member]) -> None:
         """A cluster takes its members' lowest release, and then refuses any earlier one."""
         own_release = read_etcd_release()
-        release = min(
-            [await membership.read_server_release(self._gateway, item) for item in others]
-        )
+        read_release = partial(membership.read_server_release, self._gateway)
+        release = min(await asyncio.gather(*map(read_release, others)))
         if own_release < release:
             raise UnavailableError(
                 f"etcd {own_release} cannot join two members that run {release}; "

@@ -72,8 +72,13 @@ class Failover:
         if self.preferred not in voters:
             self.preferred = self._choose_first_voter()
 
-    async def run_request(self, request: Callable[[Member], Awaitable[_Result]]) -> _Result:
-        """Return the first result of `request`, which may run more than once."""
+    async def run_request(
+        self, request: Callable[[Member], Awaitable[_Result]], call_count: int = 1
+    ) -> _Result:
+        """Return the first result of `request`, which may run more than once.
+
+        It makes `call_count` sequential calls, and is late only after that many times as long.
+        """
         corrupt_voters: list[Member] = []
         cause = "no member answered"
         grace_seconds = _GRACE_SECONDS
@@ -86,7 +91,7 @@ class Failover:
                     voter = next(voter for voter in candidates if voter not in corrupt_voters)
                     task, start_time = start_task(request(voter)), time.monotonic()
                     try:
-                        if await self._wait_for_answer(task, grace_seconds):
+                        if await self._wait_for_answer(task, grace_seconds, call_count):
                             result, self._failure_time = task.result(), None
                             if time.monotonic() - start_time < self._latency_seconds / 2:
                                 self._latency_seconds /= 2
@@ -124,8 +129,12 @@ class Failover:
         default = self.voters[zlib.crc32(self._node_name.encode()) % len(self.voters)]
         return next((voter for voter in self.voters if voter.name == self._node_name), default)
 
-    async def _wait_for_answer(self, task: asyncio.Future[Any], grace_seconds: float) -> bool:
-        await asyncio.wait([task], timeout=self.compute_probe_delay())
+    async def _wait_for_answer(
+        self, task: asyncio.Future[Any], grace_seconds: float, call_count: int
+    ) -> bool:
+        delay_seconds = self.compute_probe_delay()
+        delay_seconds = max(min(call_count * delay_seconds, TIMEOUT_SECONDS / 4), delay_seconds)
+        await asyncio.wait([task], timeout=delay_seconds)
         if not task.done():
             await asyncio.wait([task, self._start_probe()], return_when=asyncio.FIRST_COMPLETED)
         if not task.done():

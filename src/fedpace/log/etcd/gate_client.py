@@ -13,6 +13,7 @@ from fedpace.errors import CorruptionError, UnavailableError
 from fedpace.ledger.records import Member
 from fedpace.log.etcd.failover import start_task
 from fedpace.log.etcd.gate_messages import (
+    ABORT_WRITES_CALL,
     BARRIER_CALL,
     EXTEND_LOG_CALL,
     INVITE_CALL,
@@ -113,6 +114,11 @@ class GateClient:
         await self.read_status(name)  # A paused supervisor must not cost the command's timeout.
         if damage := await self._call_voter(name, VERIFY_RECORDS_CALL, None, str):
             raise CorruptionError(damage)
+
+    async def abort_blocked_writes(self, name: str) -> None:
+        """Have the voter fail its member's blocked writes to other members, if it can."""
+        with contextlib.suppress(UnavailableError):
+            await self._call_voter(name, ABORT_WRITES_CALL, None, bool, _STATUS_TIMEOUT_SECONDS)
 
     async def request_roster_store(self, name: str) -> int:
         """Return the epoch in the voter's roster file, after it has read the current roster."""

@@ -24,6 +24,7 @@ STOP_CALL = "gate.stop"
 START_CALL = "gate.start"
 VERIFY_CALL = "gate.verify"
 VERIFY_RECORDS_CALL = "gate.verify_records"  # Release 0.4.0 has no handler.
+ABORT_WRITES_CALL = "gate.abort_writes"  # Nor for this one.
 READ_LOG_CALL = "gate.read_log"
 EXTEND_LOG_CALL = "gate.extend_log"
 ROSTER_CALL = "gate.roster"

@@ -26,6 +26,7 @@ from yarl import URL
 from fedpace.errors import CorruptionError, FedpaceError, UnavailableError
 from fedpace.ledger.records import Member
 from fedpace.log.etcd import keyspace, membership, verification, wal
+from fedpace.log.etcd.blocked_writes import abort_blocked_writes
 from fedpace.log.etcd.candidacy import Candidacy
 from fedpace.log.etcd.catch_up import CatchUp
 from fedpace.log.etcd.cold_member import ColdMember
@@ -33,6 +34,7 @@ from fedpace.log.etcd.cold_start import POLL_SECONDS, ColdStartCoordinator
 from fedpace.log.etcd.directory import MemberDirectory
 from fedpace.log.etcd.gate_client import GateClient
 from fedpace.log.etcd.gate_messages import (
+    ABORT_WRITES_CALL,
     BARRIER_CALL,
     EXTEND_LOG_CALL,
     INVITE_CALL,
@@ -137,6 +139,7 @@ class EtcdSupervisor:
             START_CALL: self._handle_start,
             VERIFY_CALL: self._handle_verify,
             VERIFY_RECORDS_CALL: self._handle_verify_records,
+            ABORT_WRITES_CALL: self._handle_abort_writes,
             READ_LOG_CALL: self._handle_read_log,
             EXTEND_LOG_CALL: self._handle_extend_log,
             ROSTER_CALL: self.rosters.answer_call,
@@ -482,11 +485,14 @@ class EtcdSupervisor:
         return msgspec.msgpack.encode(self.get_status())
 
     async def _handle_invite(self, body: bytes) -> bytes:
-        self._read_request.set()  # It searches for the voters if the read below fails.
         await self._prepare_member()
         if not await asyncio.to_thread(self._member.directory.has_free_space):
             raise UnavailableError(f"{self._member.directory.root} has no free space for etcd")
-        await self.changes.read_membership()
+        try:
+            await self.changes.read_membership()
+        except BaseException:
+            self._read_request.set()  # It searches for the voters.
+            raise
         if not msgspec.msgpack.decode(body, type=bool):
             self._candidacy.accept_invitation()
         return b""
@@ -524,6 +530,12 @@ class EtcdSupervisor:
         except CorruptionError as error:
             return msgspec.msgpack.encode(str(error))
         return msgspec.msgpack.encode("")
+
+    async def _handle_abort_writes(self, _: bytes) -> bytes:
+        if process := self._member.process:
+            port = self._member.voter.etcd_peer_port
+            await asyncio.to_thread(abort_blocked_writes, process.pid, port)
+        return msgspec.msgpack.encode(True)
 
     async def _handle_read_log(self, body: bytes) -> bytes:
         command = msgspec.msgpack.decode(body, type=ReadLogCommand)

@@ -17,7 +17,7 @@ import structlog
 from fedpace.errors import CorruptionError, UnavailableError
 from fedpace.ledger.records import VOTER_COUNT, Member
 from fedpace.log.etcd import keyspace, membership
-from fedpace.log.etcd.failover import Failover
+from fedpace.log.etcd.failover import Failover, start_task
 from fedpace.log.etcd.gate_client import GateClient
 from fedpace.log.etcd.gateway import Gateway
 from fedpace.log.etcd.membership import EtcdMember
@@ -27,6 +27,11 @@ from fedpace.log.etcd.streams import close_streams
 from fedpace.runtime.failpoints import reach_failpoint
 
 _Result = TypeVar("_Result")
+
+# Reading or replacing the state takes this many sequential calls to one member.
+_CALLS_PER_REQUEST = 3
+# Streams that take longer to close may be waiting for a blocked write.
+_BLOCKED_WRITE_SECONDS = 0.3
 
 _logger = structlog.get_logger()
 
@@ -243,13 +248,23 @@ class VoterChanges:
         voters = [voter for voter in self._rosters.list_voters() if not member.belongs_to(voter)]
         if not voters:
             raise UnavailableError(f"no voter remains beside {member} in {current.members}")
-        await close_streams(self._gateway, filter(current.is_voting, voters), member.id)
+        await self._close_streams(list(filter(current.is_voting, voters)), member.id)
         try:
             await membership.remove_member(self._gateway, voters[0], member.id)
         except UnavailableError:  # Another node may have removed it first.
             if any(item.id == member.id for item in (await self.read_membership()).members):
                 raise
         _logger.info("removed an etcd member", name=member.name, member_id=f"{member.id:x}")
+
+    async def _close_streams(self, voters: list[Member], member_id: int) -> None:
+        closing = start_task(close_streams(self._gateway, voters, member_id))
+        try:
+            while not (await asyncio.wait([closing], timeout=_BLOCKED_WRITE_SECONDS))[0]:
+                names = [voter.name for voter in voters]
+                await asyncio.gather(*map(self._client.abort_blocked_writes, names))
+            closing.result()
+        finally:
+            closing.cancel()
 
     async def _write_state(self, state: VoterState, **fields: Any) -> VoterState:
         successor = msgspec.structs.replace(state, revision=state.revision + 1, **fields)
@@ -261,12 +276,17 @@ class VoterChanges:
         gateway = self._gateway
 
         async def replace_state(voter: Member) -> bool:
-            while (root := await keyspace.read_root(gateway, voter)) and root.voter_state == state:
+            # The write's condition makes a stale root harmless, so the first read needs no commit.
+            root = await keyspace.read_local_root(gateway, voter)
+            if root is None or root.voter_state != state:
+                root = await keyspace.read_root(gateway, voter)
+            while root and root.voter_state == state:
                 # A trim also changes the manifest, and fails this write.
                 if await keyspace.replace_manifest(
                     gateway, voter, root._replace(voter_state=successor), root.manifest
                 ):
                     return True
+                root = await keyspace.read_root(gateway, voter)
             return root is not None and root.voter_state == successor
 
         if not await self._run_request(replace_state):
@@ -275,7 +295,7 @@ class VoterChanges:
 
     async def _run_request(self, request: Callable[[Member], Awaitable[_Result]]) -> _Result:
         try:
-            return await self.failover.run_request(request)
+            return await self.failover.run_request(request, _CALLS_PER_REQUEST)
         except CorruptionError as error:  # It says nothing about this node's own member.
             raise UnavailableError(str(error)) from error
 

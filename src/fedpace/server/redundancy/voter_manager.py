@@ -114,7 +114,10 @@ class VoterManager:
             await asyncio.sleep(_INTERVAL_SECONDS)
             try:
                 if self._is_active() and can_change_voters(self._replica.state.metadata):
+                    voter_count = len(self._client.voters)
                     await self._make_next_change()
+                    if len(self._client.voters) < voter_count:  # The invitation follows at once.
+                        await self._make_next_change()
             except UnavailableError as error:  # The next interval repeats it.
                 if str(error) != self._last_failure:
                     _logger.warning("cannot change the voters", cause=str(error))
@@ -128,6 +131,8 @@ class VoterManager:
             return
         if not self._is_first_voter():
             return
+        if self._invited_node and self._invited_node.name in self._client.voters:
+            self._invited_node = None  # Asking it after its next removal would cost a timeout.
         planner = self._create_planner(state)
         removal = planner.plan_removal()
         if removal is not None and removal.successors is None:
@@ -149,6 +154,8 @@ class VoterManager:
     async def _is_progressing(self, name: str) -> bool:
         """Return whether the voter is joining, and has made progress within the timeout."""
         status = await self._client.read_status(name, _JOIN_STATUS_TIMEOUT_SECONDS)
+        if status.is_voting and not status.has_failed_check:  # Its join has just ended.
+            return True
         return status.phase == "joining" and status.stalled_seconds < NOT_VOTING_TIMEOUT_SECONDS
 
     def _create_planner(self, state: VoterState) -> VoterPlanner:
@@ -195,16 +202,19 @@ class VoterManager:
         await self._check_remaining_voters(removal)
         _logger.warning("removing a voter", name=removal.name, reason=removal.reason)
         await self._changes.remove_voter(removal.name, planner.build_removal_times(removal))
+        self._working_names = [name for name in self._working_names if name != removal.name]
 
     async def _check_remaining_voters(self, removal: Removal) -> None:
         """They must reach each other, since both may commit through the third."""
         pair = [name for name in self._client.voters if name != removal.name]
 
         async def check_voter(name: str, other_name: str) -> None:
-            reachable_names = await self._client.list_reachable_names(name)
+            reachable_names, does_commit = await asyncio.gather(
+                self._client.list_reachable_names(name), self._client.request_barrier(name)
+            )
             if removal.successors is None and removal.name in reachable_names:
                 raise UnavailableError(f"node={name} still reaches node={removal.name}")
-            if other_name not in reachable_names or not await self._client.request_barrier(name):
+            if other_name not in reachable_names or not does_commit:
                 raise UnavailableError(f"node={name} does not commit with node={other_name}")
 
         await asyncio.gather(*itertools.starmap(check_voter, itertools.permutations(pair, 2)))

@@ -32,8 +32,8 @@ _MAX_RESERVATION_SECONDS = 60.0
 _FIRST_DELAY_SECONDS, _DELAY_FACTOR, _REMOVAL_MEMORY_SECONDS = 0.5, 4.0, 86_400.0
 _MAX_DELAY_SECONDS = 600.0
 # Until a domain without a voter gets one, the loss of another domain stops the service. So its node
-# must answer only briefly, unless it has been removed more often than this in the last day.
-_RETURN_DELAY_SECONDS, _MAX_PROMPT_RETURN_COUNT = 2.0, 2
+# must answer only briefly, however often it has been removed. Only failed moves delay the next.
+_RETURN_DELAY_SECONDS = 1.0
 # A second voter in one domain must be replaced later, and until then that domain's loss stops the
 # service. So a vacant vote waits for the other domains: for this many invitations of their nodes,
 # of at most 10 s each, and for a node that answers and becomes eligible within this time.
@@ -103,9 +103,13 @@ class VoterPlanner:
     def plan_invitations(self) -> list[str]:
         """Return the nodes that may become the third voter now, the best first."""
         pair, former = self.state.roster.voter_names, self.state.former_voter
-        if len(pair) == VOTER_COUNT or (former is not None and self._is_reserved_for(former.name)):
+        if len(pair) == VOTER_COUNT:
             return []
         names = self._rank_vacancy_candidates(pair)
+        if former is not None and self._is_reserved_for(former.name):
+            return [
+                name for name in names if self._compute_domain_gain(pair, former.name, name) > 0
+            ]
         if awaited_names := self._list_awaited_nodes(pair):
             return [name for name in names if name in awaited_names]
         return names
@@ -120,7 +124,9 @@ class VoterPlanner:
         if removal.target_domain:
             times[_build_move_key(removal.target_domain)].append(self.now_seconds)
         elif removal.successors is None and removal.name in domains:
-            del times[_build_move_key(domains[removal.name])]  # The domain has had a voter since.
+            node = self._get_observation(removal.name)
+            if node.not_voting_seconds <= node.absent_seconds:  # It voted until it became absent.
+                del times[_build_move_key(domains[removal.name])]
         return {name: items for name, items in times.items() if items}
 
     def _get_removal_timeout(self, name: str, is_shutting_down: bool) -> float:
@@ -144,23 +150,20 @@ class VoterPlanner:
     def _plan_replacement(self, name: str, pair: list[str]) -> Removal | None:
         if name in self.leaving_names or name not in self.members:
             return Removal(name, "it is leaving", self._rank_candidates(pair), delays_return=False)
-        if seconds := self._get_observation(name).not_voting_seconds:
-            if seconds < NOT_VOTING_TIMEOUT_SECONDS:
-                return None
-            return Removal(name, "it does not vote", self._rank_candidates(pair), spares_join=True)
-        # A working voter is replaced only to reach one more domain, or to leave a full disk.
-        domains = FailureDomains(self.members)
+        # A working or joining voter is replaced to reach one more domain.
         domain_gains = {
-            item: domains.count_domains([*pair, item]) - domains.count_domains([*pair, name])
+            item: self._compute_domain_gain(pair, name, item)
             for item in self._rank_candidates(pair, _MAX_DELAY_SECONDS)
             if self._is_move_due(item)
         }
         if successors := [item for item, gain in domain_gains.items() if gain > 0]:
-            reason, domain = (
-                "another failure domain can have a voter",
-                domains.by_node[successors[0]],
-            )
+            reason = "another failure domain can have a voter"
+            domain = get_failure_domain(self.members[successors[0]])
             return Removal(name, reason, successors, delays_return=False, target_domain=domain)
+        if seconds := self._get_observation(name).not_voting_seconds:
+            if seconds < NOT_VOTING_TIMEOUT_SECONDS:
+                return None
+            return Removal(name, "it does not vote", self._rank_candidates(pair), spares_join=True)
         full_seconds = min(self._get_observation(name).full_seconds, self._get_stable_seconds(name))
         if full_seconds <= self.rebuild_after_seconds * self._compute_delay_factor(name):
             return None
@@ -171,11 +174,13 @@ class VoterPlanner:
         ]
         return Removal(name, "its disk is full", successors)
 
+    def _compute_domain_gain(self, pair: list[str], name: str, successor: str) -> int:
+        count_domains = FailureDomains(self.members).count_domains
+        return count_domains([*pair, successor]) - count_domains([*pair, name])
+
     def _is_move_due(self, candidate: str) -> bool:
         """Return whether `candidate` may take the vote of a working voter now."""
-        is_flapping = len(self._list_removal_times(candidate)) > _MAX_PROMPT_RETURN_COUNT
-        delay_seconds = _MAX_DELAY_SECONDS if is_flapping else _RETURN_DELAY_SECONDS
-        if self._get_stable_seconds(candidate) < delay_seconds:
+        if self._get_stable_seconds(candidate) < _RETURN_DELAY_SECONDS:
             return False
         # Each earlier move to this domain has failed, and left two voters for a time.
         times = self._list_removal_times(
@@ -196,7 +201,7 @@ class VoterPlanner:
         invitation_count = sum(self._get_observation(name).invitation_count for name in names)
         is_expected = any(
             self._get_observation(name).answering_seconds > 0
-            and _FIRST_DELAY_SECONDS * self._compute_delay_factor(name)
+            and self._compute_delay(name, pair)
             <= self._get_stable_seconds(name) + _MAX_DOMAIN_WAIT_SECONDS
             for name in names
         )
@@ -237,7 +242,7 @@ class VoterPlanner:
         former_name = self.state.former_voter.name if self.state.former_voter else None
 
         def is_eligible(name: str) -> bool:
-            delay_seconds = _FIRST_DELAY_SECONDS * self._compute_delay_factor(name)
+            delay_seconds = self._compute_delay(name, pair)
             return (
                 name not in (*self.state.roster.voter_names, *self.leaving_names)
                 and self._get_stable_seconds(name) >= min(delay_seconds, max_delay_seconds)
@@ -259,6 +264,16 @@ class VoterPlanner:
     def _get_stable_seconds(self, name: str) -> float:
         ages = (self.now_seconds - item for item in self._list_removal_times(name))
         return min([self._get_observation(name).answering_seconds, *ages])
+
+    def _compute_delay(self, name: str, pair: list[str]) -> float:
+        """Return for how long `name` must answer before it votes beside `pair`."""
+        seconds = _FIRST_DELAY_SECONDS * self._compute_delay_factor(name)
+        pair_domains = {
+            get_failure_domain(self.members[item]) for item in self.members.keys() & pair
+        }
+        domain = self.members[name].failure_domain
+        is_needed = domain and domain not in pair_domains
+        return min(seconds, _RETURN_DELAY_SECONDS) if is_needed else seconds
 
     def _compute_delay_factor(self, name: str) -> float:
         return _DELAY_FACTOR ** len(self._list_removal_times(name))
