@@ -19,7 +19,10 @@ from fedpace.transport.tcp_info import read_tcp_info
 
 _PIDFD_GETFD = 438  # On every architecture that etcd supports.
 _MINIMUM_IDLE_SECONDS = 1.0
-_PROBE_PROGRAM = f"import ctypes, os; ctypes.CDLL(None).syscall({_PIDFD_GETFD}, os.pidfd_open(os.getpid()), 1, 0)"
+_PROBE_PROGRAM = f"""
+import ctypes, os
+ctypes.CDLL(None).syscall({_PIDFD_GETFD}, os.pidfd_open(os.getpid()), 1, 0)
+"""
 
 
 @functools.cache

@@ -9,7 +9,7 @@ Without a VoterState, as in format 3, a node makes only the calls of its own rej
 import asyncio
 import contextlib
 from collections.abc import Awaitable, Callable, Iterable, Sequence
-from typing import Any, NamedTuple, TypeVar
+from typing import Any, NamedTuple, NoReturn, TypeVar
 
 import msgspec
 import structlog
@@ -31,7 +31,7 @@ _Result = TypeVar("_Result")
 # Reading or replacing the state takes this many sequential calls to one member.
 _CALLS_PER_REQUEST = 3
 # Streams that take longer to close may be waiting for a blocked write.
-_BLOCKED_WRITE_SECONDS = 0.3
+_BLOCKED_WRITE_SECONDS = 0.5
 
 _logger = structlog.get_logger()
 
@@ -257,14 +257,17 @@ class VoterChanges:
         _logger.info("removed an etcd member", name=member.name, member_id=f"{member.id:x}")
 
     async def _close_streams(self, voters: list[Member], member_id: int) -> None:
-        closing = start_task(close_streams(self._gateway, voters, member_id))
-        try:
-            while not (await asyncio.wait([closing], timeout=_BLOCKED_WRITE_SECONDS))[0]:
+        async def abort_writes() -> NoReturn:
+            while True:
+                await asyncio.sleep(_BLOCKED_WRITE_SECONDS)
                 names = [voter.name for voter in voters]
                 await asyncio.gather(*map(self._client.abort_blocked_writes, names))
-            closing.result()
+
+        aborting_task = start_task(abort_writes())
+        try:
+            await close_streams(self._gateway, voters, member_id)
         finally:
-            closing.cancel()
+            aborting_task.cancel()
 
     async def _write_state(self, state: VoterState, **fields: Any) -> VoterState:
         successor = msgspec.structs.replace(state, revision=state.revision + 1, **fields)
