@@ -33,3 +33,26 @@ A site that fails again within seconds of its return now meets a move in progres
 ## Tests
 
 `test_returned_domain_regains_its_vote_within_ten_seconds` and the two after it in `tests/server/test_voter_planner.py`, `test_wait_lasts_until_the_votes_have_moved` in `tests/deployment/test_readiness.py`, and the scenario [`sites.sequence`](../site-sequence.md).
+
+## Second attempt
+
+**Repeated partitions.** The table's delays left one site with two voters for ten minutes, in which its loss stopped the service. A node of a declared domain without a voter must now answer for 1 s, however often it was removed. It also no longer waits for a stand-in that is still joining or restarting. Only a move that fails, also because the site is cut off again during its join, delays the next: by 30 s, times four for each. Nodes without a declared domain keep their delays.
+
+The price is that a site which fails every minute now moves its vote twice each time, with two working voters during both moves. `test_flapping_node_regains_its_vote_only_a_few_times_a_day` required the opposite for declared domains, and now covers only the others.
+
+**Distant sites: failed.** Six nodes in three sites, 80 ms apart, had 30 sessions/s on three cores of a machine with a load average of 100. A trace of every request showed these steps of one return, after the changes of the next paragraph's first sentence:
+
+| Step | Seconds |
+|---|---|
+| Answering, and the check that the node can run etcd | 1.7 |
+| Removing the stand-in | 3.7 |
+| The invitation, and reading the roster | 2.3 |
+| Checking the pair, and adding the learner | 4.1 |
+| Starting etcd, and receiving its log | 4.5 |
+| Comparing the data, and the promotion | 2.0 |
+
+The failover no longer cancels a read of the roster for taking three round trips, a write of it no longer commits a read first, and the invitation follows the removal at once. Independent checks then also ran concurrently. The promotion came 18.3 and 13.7 s after the site served without that last change, and 16.1, 18.5, 16.9 and over 22 s with it. **That is no measurable gain:** the machine's noise exceeds the second or two that the changes save by count.
+
+Adding the learner before the removal would overlap the second and the fifth step. By the table, that still takes over 10 s, and it needs a fourth member in the membership model, so it was not built.
+
+Of those runs, the one with two returns had no violation, and the one with four was not checked, because its data was deleted too early. An earlier one with a single return shared its cores with two other test runs, and failed guarantee 12: 4% of its uploads timed out.

@@ -16,9 +16,23 @@ If uploads wait for a voter and another node can take its vote, it is removed af
 | SIGKILL | 2.0 s |
 | Its link is down | 11.4 s |
 
+## Second fix
+
+A trace of three link failures showed 7 to 8 s in the removal itself. It [closes the silent member's streams](../voter-membership.md#a-removal-stalled-the-ledger) first, which waits until etcd's blocked write and then its TLS alert have timed out. While that lasts, both voters now borrow their etcd's sockets with `pidfd_getfd`, and shut down those whose full buffer has not drained for 1 s. Setting `TCP_USER_TIMEOUT` instead would also cut slow links that work.
+
+The next trace showed another 5 s, from the second failure on: the manager asked the previous successor, which was the silent voter, whether it was still joining.
+
+| Source | Until the successor ran, in three link failures | Longest time without an acknowledgement |
+|---|---|---|
+| Before | 13.6 s, and twice over 15 s | 17.0 s |
+| With aborted writes | 6.1, 10.7 and 10.6 s | 12.1 s |
+| With both | 6.0, 5.2 and 5.4 s | 6.7 s |
+
+Each row is one run at 60 sessions/s on three shared cores, without a violation. Where the system call is forbidden, as in most containers, the removal waits as before.
+
 ## What remains
 
-Uploads still stop for those times, and for as long as the voter is down if its site has no other node. Avoiding the pause needs a second durable copy of the ledger's tail in that site. etcd 3.4 allows one learner, which a rejoin needs. A copy outside etcd would need its own file, trimming and erasure, and a recovery that reads it; that was not built.
+Uploads still stop for those times, of which detecting the silence takes 4 s, and for as long as the voter is down if its site has no other node. Avoiding the pause needs a second durable copy of the ledger's tail in that site. etcd 3.4 allows one learner, which a rejoin needs. A copy outside etcd would need its own file, trimming and erasure, and a recovery that reads it; that was not built.
 
 ## Cost
 
@@ -26,4 +40,4 @@ A pause of over 2 s, or a restart, now moves that vote.
 
 ## Tests
 
-`test_voter_that_uploads_wait_for_is_replaced_sooner` and `test_earlier_pauses_delay_no_vote_that_uploads_wait_for` in `tests/server/test_voter_planner.py`. `test_receipt_needs_no_voter_while_its_domain_has_another_node` in `tests/server/test_ledger_copies.py` is expected to fail.
+`test_voter_that_uploads_wait_for_is_replaced_sooner` and `test_earlier_pauses_delay_no_vote_that_uploads_wait_for` in `tests/server/test_voter_planner.py`, `tests/log/etcd/test_blocked_writes.py`, and the last test of `tests/server/test_voter_manager.py`. `test_receipt_needs_no_voter_while_its_domain_has_another_node` in `tests/server/test_ledger_copies.py` is expected to fail.

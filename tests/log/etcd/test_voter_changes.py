@@ -12,7 +12,8 @@ from fedpace.errors import UnavailableError
 from fedpace.log.etcd import keyspace, membership
 from fedpace.log.etcd.candidacy import Candidacy
 from fedpace.log.etcd.directory import MemberDirectory
-from fedpace.log.etcd.gate_messages import RosterMessage, SupervisorStatus
+from fedpace.log.etcd.gate_client import GateClient
+from fedpace.log.etcd.gate_messages import RosterMessage, StartCommand, SupervisorStatus
 from fedpace.log.etcd.gateway import RangeResponse
 from fedpace.log.etcd.roster import create_roster, read_roster_file, write_roster_file
 from fedpace.log.etcd.roster_tracker import RosterTracker
@@ -123,6 +124,17 @@ async def test_pair_with_an_empty_disk_starts_once_the_others_are_declared_lost(
     path.write_text("node3, node5\r\n")
     await cluster.verify_recovery(["node1", "node2"])
     assert not path.exists()
+
+
+async def test_starting_member_reports_the_nodes_that_are_declared_lost(cluster):
+    cluster.kill_nodes("node3", "node1", "node2")
+    cluster.start_nodes("node2")
+    client = GateClient("client", [cluster.voters["node2"]], cluster._peer_client, {})
+    report = await poll_until(lambda: client.stop_member("node2"))
+    cluster.get_directory("node2").lost_nodes_path.write_text("node5")
+    await client.start_member("node2", StartCommand(report.nonce, is_first=True))
+    await cluster.wait_for_status("node2", lambda status: status.process_id is not None)
+    assert (await cluster.read_status("node2")).lost_names == ["node5"]
 
 
 async def test_pair_commits_during_the_removal_of_a_member_whose_stream_is_full(cluster):

@@ -194,7 +194,7 @@ class EtcdSupervisor:
             self._read_request.set()
 
     def get_status(self) -> SupervisorStatus:
-        process = self._member.process
+        process, is_cold = self._member.process, self._phase in ("waiting", "starting")
         failure, reason = self._candidacy.cold_start_failure, self._candidacy.reason
         if self._coordinator_task is not None:
             failure = self._coordinator.failure
@@ -217,7 +217,8 @@ class EtcdSupervisor:
             is_verified=bool(self._member.is_verified),
             has_failed_check=self._health.has_failed_check,
             roster_epoch=self.rosters.stored_epoch,
-            lost_names=[] if process else self._member.directory.read_lost_names(),
+            # A failed attempt leaves its first member starting, and the next one needs these too.
+            lost_names=self._member.directory.read_lost_names() if is_cold else [],
             removed_name=self.changes.removed_name,
             stalled_seconds=(self._phase == "joining") * (time.monotonic() - self._progress_time),
         )
