@@ -3,6 +3,7 @@
 from collections import defaultdict
 
 import numpy as np
+import pytest
 
 from fedpace.ledger.settings import Settings
 from fedpace.ledger.updates import Outcome
@@ -76,11 +77,14 @@ def test_update_without_enough_others_is_rejected_at_its_deadline_or_a_pause(sta
     assert run_json("verify", directory)["verified_version_count"] == 4
 
 
-def test_expiring_updates_keep_the_minimum_interval_and_their_deadlines():
+@pytest.mark.parametrize(("interval_seconds", "least_seconds"), [(1.5, 60), (5, 60), (9, 56)])
+def test_expiring_updates_keep_the_minimum_interval_and_their_deadlines(
+    interval_seconds, least_seconds
+):
     settings = Settings(
         policy=MEAN_POLICY,
         minimum_device_count=20,
-        minimum_interval_seconds=5,
+        minimum_interval_seconds=interval_seconds,
         maximum_interval_seconds=60,
     )
     coordinator = MemoryCoordinator(settings)
@@ -91,7 +95,9 @@ def test_expiring_updates_keep_the_minimum_interval_and_their_deadlines():
     while state.updates.pending_count:
         coordinator.get_time = state.get_publication_time
         coordinator.publish_version()
-    assert np.diff([entry.time_seconds for entry in state.versions.values()]).min() >= 5
+    times = [entry.time_seconds for entry in state.versions.values()]
+    assert np.diff(times).min() >= interval_seconds
     for index, arrival_seconds in enumerate(arrival_times):
         entry = state.versions[coordinator.get_update(f"meter-{index}", 0)["version"]]
-        assert 55 <= entry.time_seconds - arrival_seconds <= 60
+        seconds = entry.time_seconds - arrival_seconds
+        assert least_seconds <= seconds <= least_seconds + interval_seconds

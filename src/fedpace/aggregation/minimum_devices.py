@@ -1,12 +1,13 @@
 """Enforces `minimum_device_count`, so that two consecutive versions reveal no single update.
 
-Updates wait for enough other devices, but no longer than `maximum_interval_seconds`. They are then
-rejected: the deadline for an acknowledged update holds, and so does the minimum.
+Updates wait for enough other devices for `maximum_interval_seconds`. The next version then
+rejects them: the deadline for an acknowledged update holds, and so does the minimum.
 """
 
 import numpy as np
 
 from fedpace.aggregation.selection import Selection
+from fedpace.ledger.settings import MAX_REJECTION_DELAY_SECONDS
 from fedpace.ledger.updates import Outcome
 
 
@@ -23,8 +24,8 @@ def enforce_minimum_devices(selection: Selection, *, is_paused: bool) -> Selecti
     if len(np.unique(rows["device_index"][is_trained])) >= settings.minimum_device_count:
         return selection
     deadlines = rows["arrival_time_seconds"] + settings.maximum_interval_seconds
-    # The next version may not come earlier, so it would be too late for some more updates.
-    next_seconds = selection.time_seconds + settings.minimum_interval_seconds
-    is_kept = ~is_trained | (deadlines <= next_seconds) | is_paused
+    # With a long least interval, the next version would be too late for some more updates.
+    early_seconds = max(settings.minimum_interval_seconds - MAX_REJECTION_DELAY_SECONDS, 0.0)
+    is_kept = ~is_trained | (deadlines <= selection.time_seconds + early_seconds) | is_paused
     outcomes = np.where(is_trained, Outcome.PRECONDITION_FAILED, selection.outcomes)
     return selection.filter_updates(is_kept, outcomes.astype(np.uint8))

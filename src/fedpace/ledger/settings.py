@@ -20,6 +20,9 @@ _NonNegative = Annotated[float, msgspec.Meta(ge=0, le=sys.float_info.max)]
 MAX_UPDATES_PER_VERSION = 140_000
 # An update from a probe takes up to sixteen, so this many always fit.
 MAX_PROBE_UPDATES_PER_VERSION = 80_000
+# An update that lacks `minimum_device_count` waits this much beyond `maximum_interval_seconds` for
+# `minimum_interval_seconds` to pass. That is a third of the margin of guarantee 5's deadline.
+MAX_REJECTION_DELAY_SECONDS = 5.0
 
 
 class _Section(msgspec.Struct, frozen=True, forbid_unknown_fields=True):

@@ -35,7 +35,12 @@ from fedpace.ledger.records import (
 from fedpace.ledger.rounding_trial import RoundingTrial
 from fedpace.ledger.runs import RunHistory
 from fedpace.ledger.seal_pages import get_last_seal
-from fedpace.ledger.settings import MAX_PROBE_UPDATES_PER_VERSION, MAX_UPDATES_PER_VERSION, Settings
+from fedpace.ledger.settings import (
+    MAX_PROBE_UPDATES_PER_VERSION,
+    MAX_REJECTION_DELAY_SECONDS,
+    MAX_UPDATES_PER_VERSION,
+    Settings,
+)
 from fedpace.ledger.timeline.state import EventKind, Timeline
 from fedpace.ledger.updates import UPDATE_DTYPE, UpdateTable
 from fedpace.model.encoding import Encoding, get_payload_length
@@ -283,7 +288,11 @@ class LedgerState:
             return -math.inf, math.inf
         numbers, indexes = self.updates.get_pending_numbers(), set()
         first_seconds = float(self.updates.copy_rows(numbers[:1])["arrival_time_seconds"][0])
-        last_seconds = first_seconds + settings.maximum_interval_seconds
+        expiry_seconds = first_seconds + settings.maximum_interval_seconds
+        next_seconds = self.get_current_entry().time_seconds + settings.minimum_interval_seconds
+        last_seconds = min(
+            max(expiry_seconds, next_seconds), expiry_seconds + MAX_REJECTION_DELAY_SECONDS
+        )
         for start in range(0, len(numbers), settings.minimum_device_count):
             rows = self.updates.copy_rows(numbers[start : start + settings.minimum_device_count])
             for index, version, seconds in rows[
