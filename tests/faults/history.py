@@ -247,6 +247,7 @@ class LedgerSeal(msgspec.Struct):
 class LedgerEntry(msgspec.Struct):
     version: int
     probe: tuple[int, int] | None = None  # The trial and the arm that the version measures.
+    time_seconds: float = 0.0
 
 
 class LedgerDecision(msgspec.Struct):
@@ -352,6 +353,7 @@ class Run(msgspec.Struct, kw_only=True):
     job_deadline_seconds: float = 0.0
     minimum_sample_count: int = 0
     data_cap_bytes: int = 0
+    minimum_interval_seconds: float = 0.0
     maximum_interval_seconds: float = 0.0
     model_name: str = ""
     model_key: str = ""

@@ -413,6 +413,7 @@ DOCTORED_HISTORIES: list[tuple[int, str, Change]] = [
     (39, "other configuration", change_event("jobs configure", value=6)),
     (40, "one device", remove_row("a")),
     (40, "one device twice", lambda history: set_fields(history.updates[0], device_id="b")),
+    (40, "rejection within the least interval", change_run(minimum_interval_seconds=0.2)),
     (40, "never too few", remove_row("c")),
     (41, "entry lost", lambda history: history.run.audit_entries.pop()),
     (41, "entry repeated", lambda history: add_entry(history.run.audit_entries[0])(history)),

@@ -1,5 +1,7 @@
 """Guarantees 39 and 40: which devices train, and how many of them a version needs."""
 
+import itertools
+
 from tests.faults.checks.control_states import (
     ControlState,
     get_publication_states,
@@ -50,9 +52,26 @@ def check_minimum_device_count(evidence: Evidence) -> Verdict:
                 state,
             )
     if verdict.evidence_count:
+        _check_rejection_intervals(evidence, verdict)
         reasons = {row.reason for row in evidence.history.updates}
         verdict.require("precondition_failed" in reasons, "no update lacked other devices")
     return verdict
+
+
+def _check_rejection_intervals(evidence: Evidence, verdict: Verdict) -> None:
+    """A version that rejects updates for a lack of devices keeps `minimum_interval_seconds`."""
+    versions = {
+        row.version for row in evidence.history.updates if row.reason == "precondition_failed"
+    }
+    entries = [record.entry for record in evidence.history.records if record.entry]
+    for previous, entry in itertools.pairwise(entries):
+        if entry.version in versions:
+            verdict.require(
+                entry.time_seconds >= previous.time_seconds + evidence.run.minimum_interval_seconds,
+                "a version followed its parent within minimum_interval_seconds",
+                previous,
+                entry,
+            )
 
 
 def _obeys_job_control(state: ControlState, request: Request) -> bool:
