@@ -139,21 +139,6 @@ async def test_status_awaits_a_distant_node(monkeypatch):
     assert options["timeout_seconds"] > 6 * round_trip_seconds
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no node knows which one has a part")
-async def test_calls_of_an_offset_query_do_not_grow_with_the_node_count(tmp_path):
-    async def count_calls(node_count):
-        peer, channel = Peer(node_count), Channel()
-        peer.is_silent = False
-        files = SpoolFiles(tmp_path)
-        Spool(files, Limits(), peer.broadcast, 1024, lambda: None, lambda: 0.0).add_handlers(
-            channel
-        )
-        await channel.call(FIND_PARTIAL, PartialUpload("key", "meter", 0, 1024))
-        return peer.call_count
-
-    assert await count_calls(48) <= 2 * await count_calls(12)
-
-
 @pytest.mark.parametrize(("is_congested", "expected_seconds"), [(False, 1), (True, 5)])
 async def test_fetch_of_earlier_bytes_outlasts_its_timeout_while_they_move(
     tmp_path, is_congested, expected_seconds

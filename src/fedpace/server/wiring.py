@@ -22,6 +22,7 @@ from fedpace.server.certificates import CertificateMonitor
 from fedpace.server.config import NodeConfig
 from fedpace.server.directory import NodeDirectory
 from fedpace.server.ingest.admission import Admission
+from fedpace.server.ingest.partial_index import PartialIndex
 from fedpace.server.ingest.spool import Spool
 from fedpace.server.ingest.spool_files import SpoolFiles
 from fedpace.server.ingest.uploads import Ingest
@@ -134,6 +135,7 @@ def start_services(
     store, seal_reader = storage.store, SealReader(storage.store.read)
     broadcast = Broadcast(replica, storage.peer_server, storage.peer_client)
     schema, activity = replica.state.schema, front_end.activity
+    partial_index = PartialIndex(replica, broadcast)
     spool = Spool(
         spool_files,
         config.limits,
@@ -141,6 +143,7 @@ def start_services(
         get_max_payload_length(schema),
         store.locations.disk.space.check_free_space,
         lambda: replica.state.settings.retention.erase_after_seconds,
+        partial_index,
     )
     backpressure = Backpressure(replica)
     ingest = Ingest(
@@ -202,6 +205,7 @@ def start_services(
     group.create_task(backpressure.run(front_end.reader.shared))
     group.create_task(ingest.run())
     group.create_task(spool.delete_unreported_files())
+    group.create_task(partial_index.run(spool.list_keys))
     refusal_log = RefusalLog(replica, activity)
     group.create_task(refusal_log.run())
     group.create_task(run_maintenance(store, replica))

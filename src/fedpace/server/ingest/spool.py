@@ -19,6 +19,7 @@ from fedpace.protocol.reasons import Reason, RefusedError
 from fedpace.server.config import Limits
 from fedpace.server.ingest import calls
 from fedpace.server.ingest.calls import PartialUpload
+from fedpace.server.ingest.partial_index import PartialIndex
 from fedpace.server.ingest.spool_files import SpoolFiles
 from fedpace.server.replica.broadcast import Broadcast
 from fedpace.transport.channel import Channel
@@ -43,7 +44,9 @@ class Spool:
         max_payload_length: int,
         check_free_space: Callable[[], None],
         get_erasure_age: Callable[[], float],
+        index: PartialIndex | None = None,
     ) -> None:
+        self._index = index
         self._get_erasure_age = get_erasure_age  # In seconds, or 0 without erasure.
         self._files, self._limits, self._check_free_space = files, limits, check_free_space
         transfer_seconds = max_payload_length / _MINIMUM_PEER_BYTES_PER_SECOND
@@ -76,6 +79,9 @@ class Spool:
         channel.add_handler(calls.RECORD_PARTIAL, self._record_partial)
         channel.add_handler(calls.FIND_PARTIAL, self._find_partial)
         channel.add_handler(calls.DISCARD_PARTIAL, self._discard_all_copies)
+
+    def list_keys(self) -> list[str]:
+        return list(self._entries)
 
     def discard_superseded_entries(self, device_id: str, base_version: int) -> None:
         """The device has an accepted update for `base_version`."""
@@ -110,7 +116,8 @@ class Spool:
                 Reason.OVERLOADED,
                 f"uploads in progress fill upload_spool_bytes={limits.upload_spool_bytes}",
             )
-        self._remove_entry(key)
+        if not self._remove_entry(key) and self._index is not None:
+            self._index.report_key(key)
         self._entries[key] = partial, time.monotonic()
         self._reservations[key] = byte_count = partial.payload_length + _ENTRY_BYTES
         self._reserved_bytes += byte_count
@@ -164,17 +171,28 @@ class Spool:
         return min(self._limits.partial_upload_seconds, self._get_erasure_age() / 2 or math.inf)
 
     async def _find_partial(self, partial: PartialUpload) -> int:
-        if (offset := self._get_length(partial.key)) < partial.length:
-            answers = (await self._query_members((partial.key, offset))).values()
-            parts = [answer for answer in answers if answer is not None]
-            if len(parts) == 1 and len(answers) > 2:  # Several peers, and only its own answer.
-                # Behind a load balancer, its lower offset would restart the upload again and again.
-                raise UnavailableError("this node reaches no peer that may hold the upload's bytes")
-            if data := max(parts, key=len, default=b""):
-                self._check_free_space()
-                length = await self._files.write_bytes(partial.key, offset, data)
-                self._record_partial(msgspec.structs.replace(partial, length=length), is_moved=True)
+        offset = self._get_length(partial.key)
+        if offset < partial.length and (data := await self._fetch_bytes(partial, offset)):
+            self._check_free_space()
+            length = await self._files.write_bytes(partial.key, offset, data)
+            self._record_partial(msgspec.structs.replace(partial, length=length), is_moved=True)
         return self._get_length(partial.key)
+
+    async def _fetch_bytes(self, partial: PartialUpload, offset: int) -> bytes:
+        """Return the most bytes after `offset` that any node has."""
+        query = partial.key, offset
+        if self._index and (names := await self._index.find_holders(partial.key)) is not None:
+            answers = (await self._query_members(query, names)).values()
+            data = max((answer or b"" for answer in answers), key=len, default=b"")
+            # A range shows that its earlier bytes were held, and may have overtaken their report.
+            if offset + len(data) >= partial.length or partial.length == partial.payload_length:
+                return data
+        answers = (await self._query_members(query)).values()
+        parts = [answer for answer in answers if answer is not None]
+        if len(parts) == 1 and len(answers) > 2:  # Several peers, and only its own answer.
+            # Behind a load balancer, its lower offset would restart the upload again and again.
+            raise UnavailableError("this node reaches no peer that may hold the upload's bytes")
+        return max(parts, key=len, default=b"")
 
     async def _discard_all_copies(self, key: str) -> None:
         """The payload is invalid. A resumption would fetch its prefix from a peer again."""

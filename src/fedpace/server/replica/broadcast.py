@@ -4,7 +4,7 @@ import asyncio
 import math
 import time
 from collections.abc import Awaitable, Callable, Collection, Mapping
-from typing import TypeVar
+from typing import Protocol, TypeVar
 
 from fedpace.errors import UnavailableError
 from fedpace.ledger.records import Member
@@ -18,11 +18,19 @@ from fedpace.transport.progress import TransferProgress
 
 _Query = TypeVar("_Query")
 _Answer = TypeVar("_Answer")
+_SentQuery = TypeVar("_SentQuery", contravariant=True)
 
 # For a member whose heartbeats fail. It may have returned since the last one.
 SILENT_TIMEOUT_SECONDS = 0.5
 # A large answer has begun with this many bytes. On a full link, it gets that much longer to begin.
 _PROGRESS_BYTES, _FULL_LINK_SECONDS = 8 << 10, 4.0
+
+
+class QueryFunction(Protocol[_SentQuery, _Answer]):
+    async def __call__(
+        self, query: _SentQuery, names: Collection[str] | None = None
+    ) -> dict[str, _Answer | None]:
+        """Return the answer of each member, or of each that `names` lists."""
 
 
 async def _collect_answers(
@@ -64,7 +72,7 @@ class Broadcast:
         skips_failing_members: bool = False,
         has_large_answers: bool = False,
         list_silent_names: Callable[[list[_Answer]], Collection[str]] | None = None,
-    ) -> Callable[[_Query], Awaitable[dict[str, _Answer | None]]]:
+    ) -> QueryFunction[_Query, _Answer]:
         """Serve `answer_query` to peers, and return a function that calls it on all members.
 
         With `skips_failing_members`, no query waits for a member that failed one within twice
@@ -103,8 +111,12 @@ class Broadcast:
             skip_deadlines.pop(member.name, None)
             return answer
 
-        async def query_members(query: _Query) -> dict[str, _Answer | None]:
+        async def query_members(
+            query: _Query, names: Collection[str] | None = None
+        ) -> dict[str, _Answer | None]:
             members = dict(self._replica.state.members)
+            if names is not None:
+                members = {name: members[name] for name in names if name in members}
             calls = {name: query_member(member, query) for name, member in members.items()}
             if list_silent_names is not None:
                 return await _collect_answers(calls, list_silent_names, self._replica.node_name)
