@@ -10,4 +10,6 @@ Refusing with 503 was rejected, since a client gives up on those after 20 s. Reu
 
 **Cost.** While a step hangs, `config set`, `resume`, `promote` and `unpin` take up to 27 s instead of 8. Changes can still void every step of over 27 s.
 
+**Rerun.** On three nodes with steps of 14 s and one `config set` after another, no version appeared in 50 s. Now one did after 15 s, and the command succeeded.
+
 **Test.** `test_repeated_change_takes_effect_after_the_step`. It replaces the expected failure, which demanded a single wait of 10 s beside a case that bounds that wait to 8 s.

@@ -8,4 +8,4 @@
 
 **Cost.** On a congested link, the first offset queries after a node has fallen silent wait 5 s instead of 1.
 
-**Test.** `test_fetch_of_earlier_bytes_outlasts_its_timeout_while_they_move`.
+**Test.** `test_fetch_of_earlier_bytes_outlasts_its_timeout_while_they_move`. The tester's script now finds all 7 MB in three queries.
