@@ -21,7 +21,6 @@ from fedpace.maintenance.surplus import SurplusCollector
 from fedpace.protocol.storage_status import StorageStatus
 from fedpace.server.publication import sealer
 from fedpace.server.replica.heartbeats import HeartbeatMonitor
-from fedpace.server.replica.replica import Replica
 from fedpace.transport.buffers import allocate_aligned
 from tests.ledger.test_failure_domains import create_members
 from tests.support.waiting import wait_until_async
@@ -243,14 +242,13 @@ def test_padding_between_intact_holes_is_a_stored_range(tmp_path):
     assert files.list_stored_ranges(Span(name, 0, 3 << 16, ())) == [(0, 3 << 16)]
 
 
-async def test_starting_node_reports_no_corruption_of_data_that_it_cannot_find(start_stores):
-    """It knows neither the archive nor the members that were added after its `node.toml`."""
+async def test_peers_request_reports_no_corruption_of_data_that_cannot_be_found(start_stores):
+    """The data may be erased by now, and a starting node knows neither archive nor members."""
     store = (await start_stores(3))["node1"]
     extent = Extent("payload-node2-1-0-00000001", 0, 8, 1, ("node1", "node2", "node3"))
     with pytest.raises(CorruptionError):
-        await store._verify_own_copy(extent)
-    Replica("node1", None, store, None, is_embedded=False)
-    with pytest.raises(UnavailableError, match="is starting"):
+        await store.repairer.verify_copy(extent)
+    with pytest.raises(UnavailableError, match="finds no copy"):
         await store._verify_own_copy(extent)
 
 

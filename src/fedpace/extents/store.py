@@ -58,8 +58,6 @@ class ExtentStore:
         self.unarchived_extent_count = 0
         # Files in which a walk found a loss. Walks retry them, so a failed read queues no repair.
         self.lost_file_names: set[str] = set()
-        # False until a starting node has caught up, and so knows every member and archive.
-        self.are_sources_known = True
         get_minimum_rate = MinimumRate(lambda: disk.new_payload_bytes).compute_rate
         peers = RemoteDisks(peer_client, BackgroundTransfers(get_minimum_rate))
         self.locations = CopyLocations(node_name, Placement(members), disk, peers)
@@ -181,13 +179,12 @@ class ExtentStore:
         return verified
 
     async def _verify_own_copy(self, extent: Extent) -> None:
+        """The extent may be erased, or a source unknown, so only the scans report a loss."""
         try:
             await self.repairer.verify_copy(extent)
         except CorruptionError as error:
-            if self.are_sources_known:
-                raise
             raise UnavailableError(
-                f"node={self.locations.node_name} is starting, and finds no copy to repair from"
+                f"node={self.locations.node_name} finds no copy to repair from"
             ) from error
 
     async def list_unconfirmed(self, node_name: str, extents: list[Extent]) -> list[Extent]:

@@ -120,7 +120,6 @@ class Replica:
         # versions may have changed.
         self.on_configuration_change: Callable[[], None] = lambda: None
         self._store, self._activity = store, activity
-        store.are_sources_known = is_embedded
         self._unsealed_records: EncodedRecords = []
         # For each record being committed, the number of updates that each copy applied so far has
         # added. None stands for an invalid copy.
@@ -215,7 +214,6 @@ class Replica:
                 f"the members are {sorted(self.state.members)}"
             )
         self.incarnation = incarnation
-        self._store.are_sources_known = True
         self._store.start_writing(incarnation)
         self.on_configuration_change()
 
