@@ -18,15 +18,23 @@ Address = tuple[socket.AddressFamily, str]
 
 # After this time, a name's previous addresses are used. It is well below a heartbeat's timeout.
 _FALLBACK_SECONDS = 0.1
+_SLOW_SECONDS = 0.5
 
 
 class _Lookup:
-    def __init__(self, host: str, previous_addresses: list[Address]) -> None:
-        self.addresses = previous_addresses
-        self.fallback_time = time.monotonic() + _FALLBACK_SECONDS
+    def __init__(self, host: str, previous: "_Lookup | None") -> None:
+        self.addresses: list[Address] = previous.addresses if previous else []
+        self._start_time = time.monotonic()
+        self._was_slow: bool = previous is not None and previous.is_slow()
+        self.fallback_time = self._start_time + _FALLBACK_SECONDS
         self.result: Future[list[Address]] = Future()
         self.result.set_running_or_notify_cancel()  # One caller's timeout must not cancel it.
         threading.Thread(target=self._query_addresses, args=(host,), daemon=True).start()
+
+    def is_slow(self) -> bool:
+        """Return whether this lookup is slow, or while that is unknown, the previous one."""
+        is_late = time.monotonic() - self._start_time > _SLOW_SECONDS
+        return self._was_slow or (is_late and not self.result.done())
 
     def _query_addresses(self, host: str) -> None:
         try:
@@ -39,6 +47,7 @@ class _Lookup:
             if not self.addresses:
                 self.result.set_exception(error)
                 return
+        self._was_slow = time.monotonic() - self._start_time > _SLOW_SECONDS
         self.result.set_result(self.addresses)
 
 
@@ -52,13 +61,18 @@ async def resolve_host(host: str) -> list[Address]:
         return [(socket.AF_INET if is_ipv4 else socket.AF_INET6, host)]
     lookup = _last_lookups.get(host)
     if lookup is None or lookup.result.done():
-        lookup = _last_lookups[host] = _Lookup(host, lookup.addresses if lookup else [])
+        lookup = _last_lookups[host] = _Lookup(host, lookup)
     if addresses := lookup.addresses:
         with suppress(TimeoutError):
             async with asyncio.timeout(lookup.fallback_time - time.monotonic()):
                 return await asyncio.wrap_future(lookup.result)
         return addresses
     return await asyncio.wrap_future(lookup.result)
+
+
+def are_lookups_slow() -> bool:
+    """Return whether the latest lookup of any name that has an address was slow."""
+    return any(lookup.addresses and lookup.is_slow() for lookup in list(_last_lookups.values()))
 
 
 class NodeResolver(AbstractResolver):

@@ -2,12 +2,16 @@
 
 import contextlib
 import signal
+import subprocess
+import sys
+import threading
 
 import pytest
 
 from fedpace.log.etcd import membership, split_votes, wal
 from fedpace.log.etcd.directory import MemberDirectory
 from fedpace.log.etcd.gateway import get_peer_url
+from fedpace.log.etcd.process import EtcdProcess
 from fedpace.log.etcd.protobuf import encode_fields
 from tests.log.membership_model.test_etcd_assumptions import PlainCluster
 from tests.support.waiting import poll_until
@@ -33,6 +37,23 @@ def test_only_the_candidate_with_the_lower_id_yields(
         f'from {other_id} [logterm: 3, index: 9] at term 4"'
     )
     assert split_votes.has_lost_tie(line) == expected_result
+
+
+@pytest.mark.parametrize(("next_line", "pause_count"), [("", 2), ("f became leader at term 4", 1)])
+async def test_candidate_pauses_again_unless_the_tie_has_ended(
+    tmp_path, monkeypatch, next_line, pause_count
+):
+    output = f"f [logterm: 3, index: 9, vote: f] rejected MsgVote from 1a [logterm: 3]\n{next_line}"
+    signal_numbers, timers = [], []
+    monkeypatch.setattr(
+        subprocess.Popen, "send_signal", lambda _, item: signal_numbers.append(item)
+    )
+    monkeypatch.setattr(threading.Timer, "start", lambda timer: timers.append(timer))
+    command = [sys.executable, "-c", f"print({output!r})"]
+    await EtcdProcess(command, tmp_path / "etcd.log").wait_for_exit()
+    for timer in timers:
+        timer.run()
+    assert signal_numbers == [signal.SIGSTOP, signal.SIGCONT] * pause_count
 
 
 async def test_candidate_pauses_when_another_campaigns_in_its_term(tmp_path, monkeypatch):

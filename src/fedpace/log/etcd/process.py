@@ -30,6 +30,8 @@ from fedpace.ledger.records import Member
 from fedpace.log.etcd import split_votes
 from fedpace.log.etcd.directory import MemberDirectory
 from fedpace.log.etcd.gateway import get_client_url, get_peer_url
+from fedpace.log.etcd.resolving_proxy import start_proxy
+from fedpace.transport.resolver import are_lookups_slow
 from fedpace.transport.tls import TlsFiles
 
 # etcd's suggested maximum. The log is trimmed long before, at a few tens of MB.
@@ -218,7 +220,7 @@ class EtcdProcess:
     def __init__(self, command: list[str], log_path: Path) -> None:
         self._process = subprocess.Popen(
             [sys.executable, "-I", "-S", "-c", _LAUNCHER, str(os.getpid()), *command],
-            env=_build_environment(),
+            env=_build_environment() | _build_proxy_environment(),
             stdin=subprocess.DEVNULL,
             stdout=subprocess.PIPE,
             stderr=subprocess.STDOUT,
@@ -229,6 +231,7 @@ class EtcdProcess:
             fcntl.fcntl(self._process.stdout, fcntl.F_SETPIPE_SZ, _OUTPUT_PIPE_BYTES)
         self.pid = self._process.pid
         self._fatal_line = ""
+        self._has_tied = False
         self._exited = asyncio.Event()
         arguments = (self._process.stdout, log_path, asyncio.get_running_loop())
         threading.Thread(target=self._copy_output, args=arguments, daemon=True).start()
@@ -290,9 +293,16 @@ class EtcdProcess:
 
     def _delay_campaign(self) -> None:
         """It blocks the output's thread, since a busy event loop would extend the pause."""
-        self._process.send_signal(signal.SIGSTOP)
-        time.sleep(split_votes.PAUSE_SECONDS)
-        self._process.send_signal(signal.SIGCONT)
+        self._has_tied = True
+        self._pause_candidate(split_votes.PAUSE_SECONDS)
+        arguments = [split_votes.SECOND_PAUSE_SECONDS]
+        threading.Timer(split_votes.GAP_SECONDS, self._pause_candidate, arguments).start()
+
+    def _pause_candidate(self, duration_seconds: float) -> None:
+        if self._has_tied:
+            self._process.send_signal(signal.SIGSTOP)
+            time.sleep(duration_seconds)
+            self._process.send_signal(signal.SIGCONT)
 
     def _copy_output(
         self, output: IO[bytes], log_path: Path, loop: asyncio.AbstractEventLoop
@@ -303,6 +313,8 @@ class EtcdProcess:
                 line = data.decode(errors="replace").rstrip()
                 if not self._fatal_line and _FATAL_LINE.search(line):
                     self._fatal_line = line
+                if split_votes.has_ended_tie(line):
+                    self._has_tied = False
                 if split_votes.has_lost_tie(line):
                     self._delay_campaign()
                 elif line.startswith('{"level":"info"'):
@@ -335,3 +347,10 @@ def _build_environment() -> dict[str, str]:
     if platform.machine() in ("aarch64", "arm64"):
         environment["ETCD_UNSUPPORTED_ARCH"] = "arm64"
     return environment
+
+
+def _build_proxy_environment() -> dict[str, str]:
+    """Only names need the proxy. etcd's JSON gateway dials its own numeric address."""
+    if not are_lookups_slow():
+        return {}
+    return {"HTTPS_PROXY": start_proxy(), "NO_PROXY": "0.0.0.0/0,::/0"}

@@ -10,6 +10,9 @@ import re
 
 # With a heartbeat's interval it is below the election timeout, in case the third voter elects it.
 PAUSE_SECONDS = 0.35
+# If nothing ends the tie in the gap after that, it pauses again. Its timeout then ends after the
+# other's longest one and the round trip of that one's campaign.
+GAP_SECONDS, SECOND_PAUSE_SECONDS = 0.03, 0.3
 
 _REJECTION_LINE = re.compile(
     r"\b(?P<own>[0-9a-f]+) \[logterm: \d+, index: \d+, vote: (?P=own)\] "
@@ -21,3 +24,8 @@ def has_lost_tie(log_line: str) -> bool:
     """Return whether the member has voted for itself, and refuses a candidate with a higher ID."""
     match = _REJECTION_LINE.search(log_line)
     return match is not None and int(match["own"], 16) < int(match["other"], 16)
+
+
+def has_ended_tie(log_line: str) -> bool:
+    """Return whether the member has left the role of a candidate, or answers the next campaign."""
+    return " became " in log_line or " cast Msg" in log_line
