@@ -10,6 +10,12 @@ A lead of an independent tester (a model), from reading.
 
 Refusing before the commit would give a definite outcome, but a stolen token could then be revoked only after `declare-lost`, which also accepts uploads into one domain.
 
-**Cost.** While that voter is down, a command takes 20 s and fails. One of several records, such as a revocation of over 2,000 devices, stops after the first. `node replace` of 0.4.0 fails then if the node keeps its address.
+**Bugs of that fix,** found by a third independent tester (a model):
+
+- The error skipped the update of `admin/`. So `token` issued a revoked token again, a recovery revived it, and after an unconfirmed rotation `enroll` issued tokens of the old key, which `--retire` then locked out. Now only a command's last record waits, and the error is raised after `admin/` and the linked installations have the change.
+- A repeated `rotate-key --retire` found its change made, sent no record, and succeeded. Such a command now waits through a read of the metadata.
+- The manual said that a rollback takes effect. It does not while the whole domain is down, since it stores its weights in both first, as in 0.4.0. Its error now includes a running node's answer, and that tester's script for it still fails.
+
+**Cost.** While that voter is down, a command takes 20 s and fails. `node replace` of 0.4.0 fails then if the node keeps its address.
 
 **Tests.** `test_command_is_not_confirmed_while_only_one_of_two_sites_has_it` in `tests/deployment/test_failure_domains.py`, and the last one in `tests/server/test_ledger_copies.py`.

@@ -1,11 +1,14 @@
 """Real nodes in failure domains: the loss of a site or of a node, and what the commands report."""
 
+import asyncio
 import shutil
 
 import pytest
 
+from fedpace.deployment.connection import load_connection
 from fedpace.deployment.launcher import LocalCluster
 from fedpace.deployment.layout import Layout
+from fedpace.deployment.revocation import retire_keys, rotate_key
 from fedpace.errors import InputError, UnavailableError
 from fedpace.ledger.records import DomainLossRecord
 from tests.support.installations import run_fedpace, send_request
@@ -105,11 +108,17 @@ def test_command_is_not_confirmed_while_only_one_of_two_sites_has_it(start_clust
     cluster = start_cluster(node_count=3, failure_domains=list("aab"), settings=SETTINGS)
     RawDevice(cluster.connection).submit_update(create_payload())
     cluster.kill_node("node3")
-    monkeypatch.setattr("fedpace.client.admin._DEADLINE_SECONDS", 8.0)
+    assert not get_metadata(cluster).is_paused  # It waits for any election.
+    monkeypatch.setattr("fedpace.client.admin._DEADLINE_SECONDS", 5.0)
     for _ in range(2):  # The second command changes nothing.
         with pytest.raises(UnavailableError, match="would be lost with one failure domain"):
             call_admin(cluster.connection, lambda client: client.set_paused(True))
         assert get_metadata(cluster).is_paused
+    for change_keys in (rotate_key, retire_keys, retire_keys):  # The last one changes nothing.
+        with pytest.raises(UnavailableError, match="would be lost with one failure domain"):
+            asyncio.run(change_keys(cluster.connection))
+    state = load_connection(cluster.directory).issuer.state
+    assert (state.current_key_id, state.minimum_key_id) == (1, 1)
     run_fedpace("node", "replace", cluster.directory, "node3", "--yes")
     run_fedpace("domain", "declare-lost", cluster.directory, "b", "--yes")
     run_fedpace("resume", cluster.directory)

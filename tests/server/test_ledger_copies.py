@@ -70,6 +70,6 @@ async def test_command_is_committed_but_not_confirmed_in_one_of_two_domains():
         with pytest.raises(UnavailableError, match=r"declare-lost.*n2 did not confirm"):
             await run_command(services, Mock(), None, commit_record)
         assert commit_record.await_count == 1
-        assert await run_command(services, Mock(), None, commit_record, is_repair=True)
+        assert await run_command(services, Mock(), None, commit_record, needs_confirmation=False)
         replica.log.wait_for_voter.side_effect = None
         assert await run_command(services, Mock(), None, commit_record)

@@ -32,7 +32,8 @@ async def change_device_labels(client: AdminClient, changes: Mapping[str, LabelS
     for record in label_records:
         encode_record(record, metadata.format_version)  # An older node cannot explain this.
         for _ in range(_MAX_ATTEMPT_COUNT):
-            if await client.commit_record(msgspec.structs.replace(record, revision=revision)):
+            current = msgspec.structs.replace(record, revision=revision)
+            if await client.commit_record(current, needs_confirmation=record is label_records[-1]):
                 break
             revision = (await client.get_metadata()).labels.revision
         else:

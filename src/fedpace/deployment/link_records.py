@@ -36,6 +36,8 @@ async def commit_links(
             raise FedpaceError(f"{connection.model_name!r} has not finished its upgrade")
         if record := build_link_record(metadata, model_names, is_linked=is_linked):
             await client.commit_record(record)
+        else:
+            await client.confirm_ledger()
 
 
 async def commit_missing_links(connection: Connection) -> None:
@@ -43,7 +45,7 @@ async def commit_missing_links(connection: Connection) -> None:
         async with create_admin_client(connection) as client:
             metadata = await client.get_metadata()
             if record := build_missing_link_record(metadata, connection.admin_directory):
-                await client.commit_record(record)
+                await client.commit_record(record, needs_confirmation=False)
 
 
 async def try_commit_links(

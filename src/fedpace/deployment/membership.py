@@ -308,7 +308,7 @@ async def _commit_member(connection: Connection, name: str, member: Member | Non
 
     async with create_admin_client(connection) as client:
         await _exempt_unstarted_domains(client, member)
-        await client.change_metadata(build_record, is_repair=True)
+        await client.change_metadata(build_record, needs_confirmation=False)
         # A removal, or a concurrent command, can leave only one domain whose nodes have run.
         await _exempt_unstarted_domains(client)
 

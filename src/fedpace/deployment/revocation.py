@@ -10,6 +10,7 @@ from dataclasses import dataclass, field
 from functools import partial
 from pathlib import Path
 
+from fedpace.client.admin import UnconfirmedCommandError
 from fedpace.deployment.connection import Connection
 from fedpace.deployment.credentials import (
     DEFAULT_NAME,
@@ -51,6 +52,9 @@ class _Group:
     # Before format 3, an event would count a revocation's identifier as another revoked name.
     has_earlier_format: bool = False
     has_logged_links: bool = False
+    # Only a command's last pass needs two failure domains, and reports their lack at its end.
+    needs_confirmation: bool = False
+    confirmation_error: UnconfirmedCommandError | None = None
 
     @property
     def model_names(self) -> set[str]:
@@ -80,11 +84,13 @@ async def synchronize_token_state(
     # Even if its nodes are down, an installation may have issued tokens of these generations.
     issuers = filter(None, (member.find_issuer() for member in group.members.values()))
     state = merge_token_states([CredentialsRecord(), *(issuer.state for issuer in issuers)])
+    group.needs_confirmation = restore_links and build_change is None
     state = await _synchronize_group(group, state)
     if build_change is not None and group.members.keys() - group.failures.keys():
         change = build_change(state)
         if group.has_earlier_format:
             change = _remove_revocation_identifiers(change)
+        group.needs_confirmation = True
         state = await _synchronize_group(group, merge_token_states([state, change]))
     current = next((path for path in group.members if path not in group.failures), None)
     if current is None:
@@ -104,6 +110,8 @@ async def synchronize_token_state(
             for name, path in sorted(group.linked_models.items())
             if name not in group.model_names
         ]
+    if group.confirmation_error is not None:
+        omissions.insert(0, str(group.confirmation_error))
     if omissions:
         raise UnavailableError(f"{current} has the change, but {'; '.join(omissions)}")
     if build_change is not None and not group.has_logged_links and connection.find_issuer() is None:
@@ -179,16 +187,22 @@ async def _synchronize_installation(
         if not group.restore_links:
             new_models -= get_logged_links(metadata).keys()
         if link_record := build_link_record(metadata, new_models, is_linked=True):
-            await client.commit_record(link_record)
+            await client.commit_record(link_record, needs_confirmation=False)
         logged = merge_token_states([metadata])
         conflicts = build_conflict_revocation(logged, change)
         if conflicts != CredentialsRecord():  # First, since a commit that fails may take effect.
             print(describe_conflicts(conflicts), file=sys.stderr)
             conflicts = _add_identifiers(conflicts)
         state = merge_token_states([logged, change, conflicts])
-        if state != logged:
-            for record in _build_records(logged, state):
-                await client.commit_record(record)
+        records = list(_build_records(logged, state)) if state != logged else []
+        try:
+            for record in records:
+                needs_confirmation = group.needs_confirmation and record is records[-1]
+                await client.commit_record(record, needs_confirmation=needs_confirmation)
+            if group.needs_confirmation and not records:
+                await client.confirm_ledger()
+        except UnconfirmedCommandError as error:  # It is in effect, so `admin/` must follow.
+            group.confirmation_error = error
     if issuer and state != issuer.state:
         issuer.save_state(state)
     if state != logged and len(connection.urls) == 1:

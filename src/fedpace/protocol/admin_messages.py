@@ -18,8 +18,9 @@ HistoryPurpose = Literal["export", "verify", "lineage", "audit", "unspecified"]
 ReportedAction = Literal["token", "model"]
 # A client that offers this ALPN name beside "http/1.1" skips an overloaded node's connection queue.
 OPERATOR_PROTOCOL = "fedpace-operator"
-# The query string of a record that is confirmed even while the ledger is in one failure domain.
-REPAIR_QUERY = "repair=true"
+# A query parameter: whether the answer waits until the ledger is in two failure domains. It is
+# "true" by default for a command's record, and "false" for the metadata.
+CONFIRMATION_PARAMETER = "confirm"
 UNCONFIRMED_COMMAND_MESSAGE = (
     "the command may have taken effect, but it would be lost with one failure domain. Restore the "
     "other one or run `fedpace domain declare-lost`, then check `fedpace audit` before repeating it"

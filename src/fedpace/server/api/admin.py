@@ -18,7 +18,7 @@ from fedpace.log.ledger_log import MAX_RECORD_BYTES
 from fedpace.policy.interface import Pace
 from fedpace.policy.resumption import is_resumable_change
 from fedpace.protocol.admin_messages import (
-    REPAIR_QUERY,
+    CONFIRMATION_PARAMETER,
     UNCONFIRMED_COMMAND_MESSAGE,
     ActionReport,
     HistoryPurpose,
@@ -67,7 +67,7 @@ _CONTROL_RECORD_TYPE: Any = (
     | records.CredentialsRecord
     | records.LabelRecord
 )
-# A recovery takes its nodes from the operator, so it needs none of these.
+# These can end the outage of a failure domain, and a recovery needs none of them.
 _REPAIR_RECORD_TYPES = records.MemberRecord, records.AbsenceRecord, records.DomainLossRecord
 # An export or a verification must leave threads and disk time for the devices.
 _MAX_CONCURRENT_READS = 3
@@ -95,15 +95,15 @@ async def run_command(
     commit_record: Callable[[], Awaitable[bool]],
     *,
     is_routine: bool = False,
-    is_repair: bool = False,
+    needs_confirmation: bool = True,
 ) -> bool:
     """Return whether `command` took effect, through `commit_record` or an earlier attempt.
 
-    A routine one waits for a late step, and is refused if its token was revoked meanwhile. Only a
-    repair is answered while the ledger is in one failure domain, since it may have to end that.
+    A routine one waits for a late step, and is refused if its token was revoked meanwhile. With
+    `needs_confirmation`, it raises while the ledger is in only one failure domain.
     """
     is_valid = await _apply_command(services, request, command, commit_record, is_routine)
-    if not is_repair:
+    if needs_confirmation:
         await _confirm_command(services)
     return is_valid
 
@@ -167,6 +167,8 @@ class AdminApi:
 
     async def _get_metadata(self, request: Request) -> Response:
         actor = await authorize_administrator(self._services, request, read_only=True)
+        if (CONFIRMATION_PARAMETER, "true") in parse_qsl(request.query_string):
+            await _confirm_command(self._services)
         document = build_metadata_document(
             self._replica.state,
             is_monitor=not actor.startswith(Role.ADMINISTRATOR),
@@ -190,8 +192,8 @@ class AdminApi:
             command,
             lambda: self._validate_and_commit(actor, record),
             is_routine=is_routine_change(self._replica.state, record),
-            is_repair=isinstance(record, _REPAIR_RECORD_TYPES)
-            or request.query_string == REPAIR_QUERY,
+            needs_confirmation=not isinstance(record, _REPAIR_RECORD_TYPES)
+            and (CONFIRMATION_PARAMETER, "false") not in parse_qsl(request.query_string),
         )
         return build_json_response({"is_valid": is_valid})
 
