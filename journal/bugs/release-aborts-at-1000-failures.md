@@ -6,7 +6,9 @@
 
 **Cause.** The bound on the stored keys served as an upper bound on the threshold.
 
-**Fix.** The ledger already kept the 1,000 lowest keys, which are uniform hashes, so the highest of them gives the count. A node now also logs its lowest keys instead of its first ones. No stored field changes, and replay reads the decision from its record.
+**Fix.** From format 5 on, the nodes and the ledger keep the 1,000 keys with the lowest ranks, which are uniform hashes, so the highest rank gives the count.
+
+**Failed attempt.** Ranking by the whole key needed no format. But a stage of 10% is the tenth with the lowest keys, so an independent tester (a model) saw 1,100 failures count as 10,961. The rank is now the key's low 32 bits.
 
 **Cost.** From 1,000 failures on, the count has a standard error of 3%, so a limit of 5% acts between about 4.7 and 5.3%. Storing every key would take 54 kB for 120,000 devices and 18 MB for 40 million.
 

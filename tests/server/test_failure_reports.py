@@ -1,5 +1,6 @@
 """Which release a check-in's failure `inference` counts against."""
 
+import itertools
 from types import SimpleNamespace
 from unittest.mock import Mock
 
@@ -11,6 +12,7 @@ from fedpace.ledger.settings import Settings
 from fedpace.protocol.messages import CheckIn
 from fedpace.protocol.reasons import RefusedError
 from fedpace.rollout.failures import FailureTally
+from fedpace.rollout.membership import compute_position
 from fedpace.rollout.promotion import count_failed_devices, review_release
 from fedpace.server.activity import Activity
 from fedpace.server.api.check_in import CheckInService
@@ -88,20 +90,22 @@ def start_stage(coordinator, region="north", version=1):
     change_channels(coordinator, "promote", version=version, stage=f"region={region}")
 
 
-@pytest.mark.parametrize("record_size", [700, 10**6])
+@pytest.mark.parametrize(("record_size", "stage_share"), [(700, 1), (700, 0.1), (10**6, 0.5)])
 @pytest.mark.parametrize(
     ("failed_count", "max_share", "is_aborted"),
     [(1100, 0.05, False), (2700, 0.05, False), (3300, 0.05, True), (60_000, 1, False)],
 )
 def test_share_of_failures_holds_for_a_large_canary(
-    coordinator, failed_count, max_share, is_aborted, record_size
+    coordinator, failed_count, max_share, is_aborted, record_size, stage_share
 ):
     change_settings(coordinator, f"rollout.max_failure_share={max_share}")
     start_stage(coordinator)
     tally, metadata = FailureTally(), coordinator.state.metadata
+    fleet_keys = (compute_device_key(f"meter-{index}")[0] for index in itertools.count())
+    canary_keys = (key for key in fleet_keys if compute_position(key) < stage_share)
     for start in range(0, failed_count, record_size):
-        for index in range(start, min(start + record_size, failed_count)):
-            tally.charge_release(coordinator.state, 1, compute_device_key(f"meter-{index}")[0])
+        for key in itertools.islice(canary_keys, min(record_size, failed_count - start)):
+            tally.charge_release(coordinator.state, 1, key)
         assert coordinator.apply_record(tally.take_record("first", 1, 0.0))
     (release := metadata.channels.release).device_count = 60_000
     assert (review_release(metadata, release, 0.0).action == "abort") == is_aborted

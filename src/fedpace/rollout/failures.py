@@ -11,7 +11,7 @@ from fedpace.ledger.records import FailureRecord
 from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.protocol.messages import FailureCode
 from fedpace.rollout.membership import find_release
-from fedpace.rollout.promotion import MAX_FAILED_COUNT
+from fedpace.rollout.promotion import MAX_FAILED_COUNT, get_key_rank
 from fedpace.rollout.state import FailureCount
 
 ALL_DEVICES = ""  # In place of a label.
@@ -76,12 +76,16 @@ def apply_failure_record(metadata: Metadata, record: FailureRecord) -> bool:
     discard_unused_labels(metadata)
     release = metadata.channels.release
     if release is not None and release.offer.version == record.release_version:
-        release.failed_keys = _select_lowest_keys({*release.failed_keys, *record.failed_keys})
+        keys = {*release.failed_keys, *record.failed_keys}
+        is_ranked = metadata.format_version >= 5
+        release.failed_keys = (
+            _select_lowest_keys(keys) if is_ranked else sorted(keys)[:MAX_FAILED_COUNT]
+        )
     return True
 
 
 def _select_lowest_keys(keys: set[int]) -> list[int]:
-    return sorted(keys)[:MAX_FAILED_COUNT]
+    return sorted(sorted(keys), key=get_key_rank)[:MAX_FAILED_COUNT]
 
 
 def discard_unused_labels(metadata: Metadata) -> None:

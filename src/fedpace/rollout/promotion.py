@@ -15,7 +15,7 @@ from fedpace.rollout.channels import is_promotion_manual
 from fedpace.rollout.state import Release, StageTrial
 
 _MIN_FAILED_COUNT = 3  # A few devices fail with any model.
-MAX_FAILED_COUNT = 1000  # Of the stored keys, which are the lowest ones.
+MAX_FAILED_COUNT = 1000  # Of the stored keys, which are those with the lowest ranks.
 
 
 class Review(NamedTuple):
@@ -25,18 +25,24 @@ class Review(NamedTuple):
     explanation: str
 
 
+def get_key_rank(key: int) -> int:
+    """Return a uniform 32-bit hash. A stage's share depends only on the key's other bits."""
+    return key % 2**32
+
+
 def count_failed_devices(release: Release) -> int:
     """From MAX_FAILED_COUNT on, it is an estimate with a standard error of 3%."""
     if len(keys := release.failed_keys) < MAX_FAILED_COUNT:
         return len(keys)
-    # A key is a uniform signed 64-bit hash, so the stored ones cover this share of all failures.
-    share = (keys[-1] + 2**63) / 2**64
+    share = (max(map(get_key_rank, keys)) + 1) / 2**32  # Of all failures, the stored ones.
     return max(min(round((len(keys) - 1) / share), release.device_count), len(keys))
 
 
 def review_release(metadata: Metadata, release: Release, now_seconds: float) -> Review:
     settings, trial = metadata.settings.rollout, release.trial
     failed_limit = math.floor(settings.max_failure_share * release.device_count) + 1
+    if metadata.format_version < 5:  # Its keys are no sample, so the count stops there.
+        failed_limit = min(failed_limit, MAX_FAILED_COUNT)
     if (failed_count := count_failed_devices(release)) >= max(failed_limit, _MIN_FAILED_COUNT):
         prefix = "about " * (len(release.failed_keys) == MAX_FAILED_COUNT)
         return Review("abort", f"{prefix}{failed_count:,} of its devices could not run it")
