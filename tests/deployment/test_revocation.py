@@ -378,15 +378,19 @@ def test_recovery_keeps_another_operators_revocation(start_cluster, tmp_path, ev
 
 
 @pytest.mark.timeout(300)
-def test_recovery_from_the_export_of_a_move_keeps_later_revocations(start_cluster, tmp_path):
+@pytest.mark.parametrize("keeps_root_secret", [True, False])
+def test_recovery_from_the_export_of_a_move_keeps_later_revocations(
+    start_cluster, tmp_path, keeps_root_secret
+):
     cluster = start_archived_cluster(start_cluster, tmp_path)
-    token = cluster.connection.get_device_token("a")
     run_fedpace("pause", cluster.directory, "--yes")
     run_fedpace("export", cluster.directory, tmp_path / "backup")
     cluster.stop_nodes()
-    options = ["--base-port", 0, "--keep-version", "--credentials-from", cluster.directory]
+    options = ["--base-port", 0, "--keep-version"]
+    options += ["--credentials-from", cluster.directory] * keeps_root_secret
     run_fedpace("import", tmp_path / "backup", tmp_path / "moved", *options, "--keep-archive")
     with LocalCluster(tmp_path / "moved") as moved:
+        token = moved.connection.get_device_token("a")
         run_fedpace("resume", moved.directory)
         revoke_as_another_operator(moved, waits_for_archive=True)
     check_recovered_revocation(moved, tmp_path, token, "--keep-archive")

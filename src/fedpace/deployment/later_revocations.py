@@ -41,31 +41,30 @@ async def read_later_revocations(
     report_failure: Callable[[str], None],
     *,
     reads_archive: bool,
+    root_key_time_seconds: float = 0.0,
 ) -> CredentialsRecord:
     """Return those of the `running` installation, or else of every history in the archive.
 
-    The generations only increase, so the snapshots are merged instead of ordered.
+    The generations only increase, so the snapshots are merged instead of ordered. Only the new
+    installation's root secret counts: that of `root_key_time_seconds`, or with 0 the export's.
     """
-    if running is not None and _has_same_credentials(running, exported):
+    expected = exported.installation_id, root_key_time_seconds or exported.root_key_time_seconds
+
+    def has_same_credentials(metadata: Metadata) -> bool:
+        return (metadata.installation_id, metadata.root_key_time_seconds) == expected
+
+    if running is not None and has_same_credentials(running):
         return merge_token_states([running])
     revocations = CredentialsRecord()
     if reads_archive:
         try:
             async with asyncio.timeout(_ARCHIVE_TIMEOUT_SECONDS):
                 async for later in iterate_archived_metadata(exported, exported.get_last_seal()):
-                    if _has_same_credentials(later, exported):
+                    if has_same_credentials(later):
                         revocations = merge_token_states([revocations, later])
         except (FedpaceError, TimeoutError) as error:
             report_failure(_describe_failure("archive's", error))
     return revocations
-
-
-def _has_same_credentials(first: Metadata, second: Metadata) -> bool:
-    """The generations of another installation or root secret mean nothing here."""
-    return (first.installation_id, first.root_key_time_seconds) == (
-        second.installation_id,
-        second.root_key_time_seconds,
-    )
 
 
 def _describe_failure(source: str, error: Exception) -> str:

@@ -99,7 +99,13 @@ def import_installation(
     records, replay_start = list(source.history.records), None
     reads_archive = keep_archive and not keep_version and credentials_from is not None
     later_revocations = asyncio.run(
-        read_later_revocations(state.metadata, running, notices.append, reads_archive=reads_archive)
+        read_later_revocations(
+            state.metadata,
+            running,
+            notices.append,
+            reads_archive=reads_archive,
+            root_key_time_seconds=0.0 if old is None else old.issuer.read_replacement_time(),
+        )
     )
     if hook := state.settings.evaluation.hook:
         notices.append(f"Once started, the voters will import and run evaluation.hook={hook!r}.")
@@ -178,6 +184,7 @@ def import_installation(
         # If so, the export's revocations and retired keys are those of another root secret.
         has_new_credentials = root_key_time not in (0.0, state.metadata.root_key_time_seconds)
         if has_new_credentials:
+            issuer.save_state(later_revocations)
             imported = issuer.read_imported_generations()
             key = f"{state.metadata.installation_id}/{state.metadata.root_key_time_seconds!r}"
             revocations = _select_device_revocations(
