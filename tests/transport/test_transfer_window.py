@@ -2,12 +2,14 @@
 
 import asyncio
 import math
+import random
 from collections import Counter
 
 import numpy as np
 import pytest
 
 from fedpace.protocol.reasons import Reason, RefusedError
+from fedpace.transport import transfer_window
 from fedpace.transport.plateau import PlateauDetector, Traffic
 from fedpace.transport.transfer_window import TransferKind, TransferWindow
 from tests.support.shared_link import BODY_BYTES, Flow, SharedLink
@@ -237,3 +239,21 @@ async def test_joining_voter_gets_half_of_an_overloaded_link(is_voter_joining, e
     rates, max_flow_count = await offer_load(link, 5, load)
     assert max_flow_count - 1 == expected_count
     assert rates[None] > 5
+
+
+@pytest.mark.parametrize(
+    ("process_count", "is_voter_joining", "expected_count"),
+    [(1, False, 8), (4, False, 8), (16, False, 32), (4, True, 1), (16, True, 1)],
+)
+async def test_workers_share_the_least_limit(
+    monkeypatch, process_count, is_voter_joining, expected_count
+):
+    """One of the processes runs transfers of 0.6 s, while the others keep the link congested."""
+    monkeypatch.setattr(transfer_window, "random", random.Random(0))
+    link, load = SharedLink(4000, 60), (20, None, TransferKind.UPLOAD, BODY_BYTES, BODY_BYTES / 0.6)
+    link.window.limit.process_count = process_count
+    link.window.limit.set_ledger_demand(0.0, is_voter_joining)
+    monkeypatch.setattr(link._foreign, "subtract_offset", lambda *_: 3.0)
+    await offer_load(link, 30, load)
+    rates, _ = await offer_load(link, 120, load)
+    assert process_count * rates[None] * 0.6 == pytest.approx(expected_count, rel=0.5)

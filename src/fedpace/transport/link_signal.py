@@ -61,6 +61,7 @@ class LinkSignal:
 
     async def control_windows(self, window: TransferWindow, background: Window) -> NoReturn:
         kinds = TransferKind.UPLOAD, TransferKind.DOWNLOAD
+        window.limit.process_count = self._process_count
         detectors = [PlateauDetector(window.traffic[kind], self._process_count) for kind in kinds]
         foreign, interfaces, state = ForeignCongestion(), InterfaceCounter(), self._state
         while True:

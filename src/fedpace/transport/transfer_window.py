@@ -32,6 +32,8 @@ _JOB_WAIT_SECONDS = 0.3  # No job starts while the expected wait exceeds this.
 _MINIMUM_JOB_RETRY_SECONDS, _MAX_RETRY_SECONDS = 1.0, 120.0
 # A check-in costs the link little, and may reach a node with a free one. So it returns sooner.
 _JOB_RETRY_SHARE = 0.25
+# Below a limit of 1, a process runs one transfer at random times, assumed to take this long.
+_TURN_SECONDS = 0.5
 _SIGNAL_COUNT = 4  # Fewer transfers at once starve nothing.
 
 
@@ -106,6 +108,7 @@ class TransferWindow:
         # full link, as on an embedded node.
         self.are_commits_a_signal = False
         self._credit, self._commit_count = StartCredit(), 0
+        self._has_turn = True  # It matters only below a limit of 1.
         self.traffic = {TransferKind.UPLOAD: Traffic(), TransferKind.DOWNLOAD: Traffic()}
         self._transfer_retries, self._job_retries = _RetrySchedule(), _RetrySchedule()
 
@@ -164,6 +167,10 @@ class TransferWindow:
 
     def update_limit(self, now: float, congestion: float) -> None:
         elapsed_seconds, self._update_time = now - self._update_time, now
+        if (count := self.limit.count) < 1 and not self._leases:
+            self._has_turn |= (
+                random.random() * _TURN_SECONDS * (1 - count) < count * elapsed_seconds
+            )
         if self.limit.is_exhausted:
             elapsed_seconds /= _EXHAUSTED_LEASE_RATIO
         self._lease_time += elapsed_seconds / self.limit.time_scale
@@ -220,11 +227,15 @@ class TransferWindow:
                 self.limit.slot_count + 1,
             )
 
+    def _has_free_slot(self) -> bool:
+        return len(self._leases) < self.limit.count and (self.limit.count >= 1 or self._has_turn)
+
     def _can_start_transfer(self) -> bool:
-        return len(self._leases) < self.limit.count or self._credit.count >= 1
+        return self._has_free_slot() or self._credit.count >= 1
 
     def _start_transfer(self, slot: Slot) -> None:
-        if len(self._leases) < self.limit.count:
+        if self._has_free_slot():
+            self._has_turn = not self._waiter_count
             self._add_lease(slot, _LEASE_SECONDS, slot.byte_count)
         self._credit.record_start()
         slot.has_started, slot.start_time = True, self._get_time()

@@ -7,13 +7,14 @@ journal/transfer-window.md for the constants.
 import math
 from dataclasses import dataclass
 
-_MINIMUM_COUNT = 8.0
+# The node's least limit. Its processes share it, but each gets at least the second value.
+_MINIMUM_COUNT, _MINIMUM_PROCESS_COUNT = 8.0, 2.0
 # The limit stays above the transfers that end in this time. So it scales with the link, and no
 # false signal can throttle transfers that take less than this.
 _MINIMUM_SECONDS = 0.5
 # A step's totals are as large as 18 or more uploads, and get one connection's share. So once a step
 # has lasted this long, the floor falls in inverse proportion to its duration, down to this share.
-# _MINIMUM_COUNT matters on slow links, where steps are longest, and falls with the square.
+# The least limit matters on slow links, and falls with the square, to one transfer for the node.
 _STEP_SECONDS, _MINIMUM_FLOOR_SHARE = 1.0, 0.125
 _COMMIT_ROUND_TRIP_COUNT = 6  # Between sites, that time and the slots' grow by this many.
 _RATE_SECONDS, _PEAK_SECONDS = 2.0, 30.0  # The time constants of the rates, and of `peak_rate`.
@@ -45,6 +46,7 @@ class WindowUsage:
 class WindowLimit:
     def __init__(self) -> None:
         self.count, self.is_recovering = math.inf, True
+        self.process_count = 1  # Of those that serve the node's devices.
         self.is_exhausted = False  # The link is congested even at the least limit.
         self.start_rate = self.end_rate = self.peak_rate = self._expiry_rate = 0.0
         self._byte_rate = self._squared_byte_rate = 0.0
@@ -89,9 +91,10 @@ class WindowLimit:
         slow_count = expired_share * min(self.peak_rate, _OVERSHOOT_RATIO * rate)
         slow_count *= _PEAK_RATE_SECONDS
         minimum_count = max(rate * _MINIMUM_SECONDS, slow_count) * self.time_scale
-        least_count = _MINIMUM_COUNT * max(self._floor_share**2, _MINIMUM_FLOOR_SHARE)
-        self.count = max(self.count, minimum_count * self._floor_share, least_count)
-        self.is_exhausted = is_congested and self.count <= _MINIMUM_COUNT
+        least_count = max(_MINIMUM_COUNT / self.process_count, _MINIMUM_PROCESS_COUNT)
+        lowered_count = max(least_count * self._floor_share**2, 1 / self.process_count)
+        self.count = max(self.count, minimum_count * self._floor_share, lowered_count)
+        self.is_exhausted = is_congested and self.count <= least_count
 
     def _add_usage(self, now: float, usage: WindowUsage) -> None:
         decay = math.exp((self._update_time - now) / _RATE_SECONDS)

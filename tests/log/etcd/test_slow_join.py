@@ -1,14 +1,16 @@
 """A slow link prolongs a join or a node's catch-up, but does not make it start over."""
 
+import asyncio
 from unittest.mock import AsyncMock, Mock
 
 import pytest
 
 from fedpace.errors import UnavailableError
-from fedpace.log.etcd import catch_up, follower, membership
+from fedpace.log.etcd import catch_up, follower, keyspace, membership
 from fedpace.log.etcd.directory import MemberDirectory
 from fedpace.log.etcd.keyspace import Position
 from fedpace.log.etcd.member import LocalMember
+from tests.support.waiting import TIMEOUT_SECONDS
 
 
 async def test_only_new_bytes_and_new_entries_are_progress(tmp_path, monkeypatch):
@@ -82,3 +84,22 @@ async def test_follower_reads_fewer_records_after_a_timeout(monkeypatch):
     batches = follower.Follower(Mock(), Mock(), Position(999, 999)).follow_records(Position(0, 0))
     assert [len(await anext(batches)) for _ in range(4)] == [4, 16, 16, 16]
     await batches.aclose()
+
+
+async def test_entries_after_the_promotion_are_progress(tmp_path, monkeypatch):
+    """The promoted member's barrier succeeds only once it has applied entry 100."""
+    member = LocalMember(MemberDirectory(tmp_path), Mock(host="localhost"), Mock(), Mock())
+    member.process, member.record_progress = Mock(run_until_exit=lambda step: step), Mock()
+    read_index = AsyncMock(side_effect=[90, 95, 100])
+
+    async def commit_barrier(*_):
+        if member.record_progress.call_count < 3:
+            raise UnavailableError("the member is behind")
+
+    monkeypatch.setattr(membership, "read_applied_index", read_index)
+    status = Mock(raft_index=100)
+    monkeypatch.setattr(membership, "read_member_status", AsyncMock(return_value=status))
+    monkeypatch.setattr(keyspace, "commit_barrier", commit_barrier)
+    monkeypatch.setattr(MemberDirectory, "can_rewrite_database", lambda _: False)
+    async with asyncio.timeout(TIMEOUT_SECONDS):
+        await catch_up.CatchUp(member, *[Mock()] * 4)._defragment_after_promotion(Mock())

@@ -167,8 +167,20 @@ class CatchUp:
         # Only a voter can defragment, and it must do so without the guard.
         directory = member.directory
         await run_to_completion(partial(directory.create_marker, directory.unchecked_path))
-        await member.defragment_after_catching_up()
+        await self._defragment_after_promotion(others[0])
         await self._open_client_port(others)
+
+    async def _defragment_after_promotion(self, source: Member) -> None:
+        """etcd promotes a learner at 90% of the log. The remaining entries count as progress."""
+
+        async def observe_entries() -> None:
+            await self._receive_entries(source, await self._read_raft_index(source))
+
+        observer = start_task(observe_entries())
+        try:
+            await self._member.defragment_after_catching_up()
+        finally:
+            observer.cancel()
 
     async def _replace_membership(
         self, current: Membership, others: list[Member]
