@@ -1,10 +1,11 @@
 """An operator's labels reveal an outage's start as declared cohorts do."""
 
+import numpy as np
 import pytest
 
 from fedpace.ledger.devices import compute_device_key
 from fedpace.serving.census import panel
-from fedpace.serving.departures import has_group_departed
+from fedpace.serving.departures import has_group_departed, list_departed_labels
 from fedpace.serving.hold import get_hold
 from tests.serving.test_outage_start import compute_peak_ratio, start_outage
 from tests.support.core import MemoryCoordinator
@@ -62,3 +63,25 @@ def test_census_shows_a_departed_label_between_trials(online_count, expected):
         key, seconds = compute_device_key(name)[0], coordinator.state.time_seconds - 400 + index
         panel.record_profile(coordinator.state.metadata.census, key, "", False, seconds)
     assert has_group_departed(coordinator.state) == expected
+
+
+def record_contacts(coordinator, times_by_name):
+    for name, seconds in sorted(times_by_name.items(), key=lambda item: item[1]):
+        values = compute_device_key(name)[0], seconds, 1.0, True
+        arrivals = panel.Arrivals(*(np.array([value]) for value in values))
+        panel.record_arrivals(coordinator.state.metadata.census, arrivals)
+
+
+@pytest.mark.parametrize("is_batched", [False, True])
+@pytest.mark.parametrize("is_offline", [False, True])
+def test_departure_of_one_of_50_labels_shows(is_offline, is_batched):
+    """Devices make contact every 100 s, at their own times or at those of their region."""
+    coordinator, names = MemoryCoordinator(), [f"meter-{index}" for index in range(1000)]
+    store_labels(coordinator, {name: (f"region={i % 50}",) for i, name in enumerate(names)})
+    phases = [2 * (i % 50) + i / 1000 if is_batched else i / 10 for i in range(1000)]
+    for cycle in range(3):
+        start_seconds = coordinator.state.time_seconds - 100 * (3 - cycle)
+        online = [i for i in range(1000) if i % 50 or cycle < 2 or not is_offline]
+        record_contacts(coordinator, {names[i]: start_seconds + phases[i] for i in online})
+    assert list_departed_labels(coordinator.state) == ["label:region=0"] * is_offline
+    assert has_group_departed(coordinator.state) or not is_offline

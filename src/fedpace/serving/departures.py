@@ -3,7 +3,7 @@
 The census notices an outage only after many minutes, in which training forgets the absent devices.
 """
 
-from collections import Counter
+from collections import Counter, defaultdict
 from collections.abc import Sequence
 from typing import NamedTuple
 
@@ -22,6 +22,7 @@ from fedpace.serving.census.absence import (
     list_departures,
 )
 from fedpace.serving.census.check_in_rate import is_drop_current
+from fedpace.serving.census.state import Trait
 from fedpace.serving.formats import is_format_4
 from fedpace.serving.groups import GROUP_REPORT_COUNT
 from fedpace.serving.review import Review, get_departure_seconds
@@ -29,7 +30,8 @@ from fedpace.serving.state import Comparison, HoldCause
 
 _LABEL_PREFIX = "label:"
 _MISSED_COUNT = 4  # Expected contacts of a group. Chance explains none with a probability of 2%.
-# A fleet can have 1,000 labels, and each is a chance for a false alarm. Rarer ones do not count.
+# A fleet can have 1,000 labels, and each is a chance for a false alarm. Rarer ones do not count
+# among a trial's requests.
 _MIN_LABEL_COUNT, _MIN_LABEL_SHARE = 12, 0.05
 _PANEL_CONTACT_COUNT = 2048  # They must reach back beyond the time that the census needs.
 _MAX_PRESENCE_RATIO = 0.5  # Of `report_timeout_seconds`: the longest wait for contacts.
@@ -97,7 +99,7 @@ def defer_acceptance(state: LedgerState, trial: Comparison, review: Review) -> N
             names += list_label_groups(state, item.device_id)
             contacts.append(_Contact(item.time_seconds, names, not item.is_for_cohort))
             trial_counts.update(names if key in trial.invitations else ())
-    names = _list_departed_groups(state, contacts)
+    names = sorted({*_list_departed_groups(state, contacts), *list_departed_labels(state)})
     if names := [name for name in names if trial_counts[name] < GROUP_REPORT_COUNT]:
         review.reason = None if is_validation else DecisionReason.CANCELLED
         review.wait_cause, review.awaited_cohorts = HoldCause.RARE_COHORT, names
@@ -122,7 +124,7 @@ def has_group_departed(state: LedgerState, candidate_version: int = -1) -> bool:
         _Contact(seconds, _format_groups(label_sets[index]))
         for seconds, index in zip(rows["seen_seconds"].tolist(), indexes, strict=True)
     ]
-    return bool(_list_departed_groups(state, contacts))
+    return bool(_list_departed_groups(state, contacts) or list_departed_labels(state))
 
 
 def is_batch_served(state: LedgerState) -> bool:
@@ -140,6 +142,38 @@ def is_batch_served(state: LedgerState) -> bool:
         is_batched and oldest_seconds < last_seconds <= newest_seconds
         for last_seconds, is_batched in departures
     )
+
+
+def list_departed_labels(state: LedgerState) -> list[str]:
+    """Judge by the whole panel, which also has enough devices of a small label.
+
+    The devices must be overdue too, since one of many labels is always between two batches.
+    """
+    metadata = state.metadata
+    if is_format_4(metadata) or not state.labels.row_count:
+        return []
+    rows = panel.get_rows(metadata.census)
+    rows = rows[panel.has_trait(rows, Trait.UPLOADS)]
+    rows = rows[np.argsort(-rows["seen_seconds"], kind="stable")]
+    ranks_by_name: defaultdict[str, list[int]] = defaultdict(list)
+    for rank, index in enumerate(_find_set_indexes(state, rows["key"]).tolist()):
+        for name in _format_groups(metadata.labels.label_sets[index]):
+            ranks_by_name[name].append(rank)
+    labels = {
+        name: ranks for name, ranks in ranks_by_name.items() if len(ranks) >= _MIN_LABEL_COUNT
+    }
+    limit, times = _MISSED_COUNT + len(labels).bit_length(), rows["seen_seconds"]
+    due_times, names = times + panel.compute_earliest_gaps(rows), []
+    for name, ranks in labels.items():
+        first, last = ranks[0], ranks[_MIN_LABEL_COUNT - 1]
+        is_missed = (times[first] < due_times[ranks]) & (due_times[ranks] < times[0])
+        if (
+            times[first] > _get_earliest_seconds(state)
+            and first * (_MIN_LABEL_COUNT - 1) >= limit * (last - first)
+            and np.count_nonzero(is_missed) >= _MISSED_COUNT
+        ):
+            names.append(name)
+    return names
 
 
 def _list_departed_groups(state: LedgerState, contacts: Sequence[_Contact]) -> list[str]:
