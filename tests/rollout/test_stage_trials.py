@@ -82,6 +82,24 @@ def test_unusable_reports_neither_pass_a_stage_nor_dilute_harm(loss):
     assert apply_due_record(coordinator) == "abort"
 
 
+@pytest.mark.parametrize(
+    ("served_failures", "is_failed", "expected_action"),
+    [
+        ((0, 2, 4), lambda index: index % 10 == 9, "abort"),
+        ((0,), lambda index: index in (1, 2), "promote"),
+    ],
+    ids=["hidden_tenth", "random_surplus"],
+)
+def test_stage_tells_random_failures_from_a_surplus(served_failures, is_failed, expected_action):
+    def get_losses(index):
+        is_served_failed = index in served_failures or index % 50 == 40
+        return math.nan if is_served_failed else 1.0, math.nan if is_failed(index) else 0.9
+
+    coordinator = start_release()
+    collect_losses(coordinator, get_losses)
+    assert apply_due_record(coordinator, STAGE_SECONDS) == expected_action
+
+
 def test_late_reports_reopen_a_stage_that_has_passed():
     coordinator = start_release()
     slow_requests = list(request_validations(coordinator, NORTH, 1.0))

@@ -8,7 +8,7 @@ import pytest
 from fedpace.ledger.records import Evidence
 from fedpace.ledger.settings import ValidationSettings
 from fedpace.serving.fleet import FleetView
-from fedpace.serving.loss_level import record_losses
+from fedpace.serving.loss_level import record_losses, record_norms
 from fedpace.serving.probe_review import ProbeReviewer
 from fedpace.serving.review import get_request_limits
 from fedpace.serving.sample import Coverage
@@ -21,6 +21,7 @@ from fedpace.serving.state import (
     ServingGate,
     SlowClasses,
 )
+from tests.serving.test_probes import ProbedFleet
 
 _SHARES, _LOSSES = np.array([0.8, 0.2]), np.array([1.0, 8.0])
 _FLEET = FleetView(
@@ -57,6 +58,7 @@ def run_trial(seed, changes, is_normalized, groups, has_losses, change_probe=Non
     gate = ServingGate(strictness=1, slope_scale=1.0, has_gradients=True)
     losses = [draw_probe(generator, changes, 0, False, groups).training_loss for _ in range(256)]
     record_losses(gate, [(0, 1.0, loss) for loss in losses if has_losses], 0.0)
+    record_norms(gate, [math.sqrt(loss) for loss in losses if not has_losses])
     fleet = _FLEET._replace(has_losses=has_losses, loss_share=float(has_losses))
     limits = get_request_limits(gate, Evidence.PROBES, 192)
     trial = Comparison(0, Evidence.PROBES, Candidate(1, None), 0, 0.0, *limits, 0)
@@ -85,20 +87,32 @@ def count_acceptances(
 
 
 _RARE_HOLDERS = np.array([0.95, 0.05]), np.array([1.0, 60.0])
-_NO_LOSSES = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="only reported losses show the tail in advance"
-)
+_RAREST_HOLDERS = np.array([0.98, 0.02]), np.array([1.0, 100.0])
 
 
 @pytest.mark.parametrize(
     ("is_normalized", "has_losses"),
-    [(False, True), (True, True), pytest.param(False, False, marks=_NO_LOSSES)],
+    [(False, True), (True, True), (False, False)],
     ids=["sgd", "adam", "no_losses"],
 )
 def test_slopes_await_the_twentieth_of_the_fleet_that_holds_the_loss(is_normalized, has_losses):
     changes = np.array([-0.1, 0.137])
     assert np.average(changes, weights=np.multiply(*_RARE_HOLDERS)) == pytest.approx(0.08, abs=1e-3)
     assert count_acceptances(changes, is_normalized, _RARE_HOLDERS, 40, has_losses) <= 1
+
+
+@pytest.mark.parametrize("is_normalized", [False, True], ids=["sgd", "adam"])
+def test_losses_await_the_fiftieth_of_the_fleet_that_holds_the_loss(is_normalized):
+    changes = np.array([-0.1, 0.168])
+    weights = np.multiply(*_RAREST_HOLDERS)
+    assert np.average(changes, weights=weights) == pytest.approx(0.08, abs=1e-3)
+    assert count_acceptances(changes, is_normalized, _RAREST_HOLDERS, 40) <= 1
+
+
+def test_updates_without_losses_show_the_gate_their_norms():
+    fleet = ProbedFleet(reports_loss=False)
+    updates = fleet.train_version()
+    assert fleet.state.gate.recent_square_norms == pytest.approx(np.square(updates).sum(axis=1))
 
 
 @pytest.mark.parametrize("failed_loss", [None, 1e9])
@@ -126,12 +140,16 @@ def test_gain_of_all_devices_is_accepted_despite_rare_holders_of_the_loss():
     assert count_acceptances([-0.1, -0.1], False, _RARE_HOLDERS, 20) >= 18
 
 
+def test_rare_holders_that_gain_their_share_are_no_suspect_cluster():
+    assert count_acceptances([-0.1, -0.1], False, _RARE_HOLDERS, 20, has_losses=False) >= 12
+
+
 @pytest.mark.parametrize("is_normalized", [False, True], ids=["sgd", "adam"])
 def test_gain_of_the_majority_does_not_hide_a_rise_of_the_mean(is_normalized):
     """The plain slopes of local Adam accept 45 of these 200 trials."""
     changes = np.array([-0.1, 0.17])
     assert np.average(changes, weights=_SHARES * _LOSSES) == pytest.approx(0.08)
-    assert count_acceptances(changes, is_normalized) <= 15
+    assert count_acceptances(changes, is_normalized) <= 5
 
 
 @pytest.mark.parametrize("is_normalized", [False, True], ids=["sgd", "adam"])

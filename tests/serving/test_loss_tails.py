@@ -58,7 +58,7 @@ class RareHolderDriver(GateDriver):
 
 
 _MISSED_TAIL = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a first sample of 188 reports can lack the tail"
+    strict=True, raises=AssertionError, reason="a first sample of 375 reports can lack the tail"
 )
 
 
@@ -70,6 +70,23 @@ def test_first_trial_awaits_the_devices_that_hold_the_loss(seed):
     driver.publish_version()
     driver.run_fleet(900, check_in_seconds=1)
     assert driver.served_versions == [0]
+
+
+@pytest.mark.parametrize("seed", range(6))
+def test_small_trials_of_large_gains_do_not_rule_out_a_tail(seed):
+    class ConvergingDriver(RareHolderDriver):
+        def compute_losses(self, validator, trial):
+            losses = super().compute_losses(validator, trial)
+            if trial.candidate.version > 2:
+                return losses
+            return [1000 * losses[1] ** 0.1 / 10**version for version in (0, 1)]
+
+    driver = ConvergingDriver(create_validators(3000), None, seed=seed)
+    driver.check_in(driver.validators[0])
+    for duration_seconds in (300, 300, 700):
+        driver.publish_version()
+        driver.run_fleet(duration_seconds, check_in_seconds=1)
+    assert driver.served_versions == [0, 1, 2]
 
 
 def create_pairs(losses):

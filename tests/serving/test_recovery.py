@@ -278,3 +278,30 @@ def test_lost_requests_to_a_tenth_of_a_small_fleet_do_not_delay_the_trial():
         driver.apply_record(records.ValidationRequestRecord(driver.now_seconds, f"lost-{index}"))
     driver.run_fleet(600, check_in_seconds=0.5)
     assert driver.served_versions == [0, 1]
+
+
+def start_with_rare_cohort(rare_ratio):
+    """The cohort's device checks in before the first version, and is in no random sample."""
+    others, (rare,) = create_validators(200), create_validators(1, "plant", cohort="industrial")
+    driver = GateDriver(others, lambda item, n: (rare_ratio if item == rare else 0.5) ** n)
+    driver.check_in(rare)
+    driver.run_fleet(600, check_in_seconds=1)
+    return driver, rare
+
+
+def test_cohort_outside_every_sample_is_asked():
+    driver, rare = start_with_rare_cohort(1000)
+    driver.publish_version()
+    driver.run_fleet(300, check_in_seconds=1)
+    assert driver.served_versions == [0]
+    assert driver.check_in(rare)
+    driver.run_fleet(900, check_in_seconds=5)
+    assert driver.served_versions == [0]
+
+
+def test_cohort_that_has_left_without_a_report_is_not_awaited():
+    driver, _ = start_with_rare_cohort(1)
+    driver.run_fleet(7200, check_in_seconds=60)
+    driver.publish_version()
+    driver.run_fleet(300, check_in_seconds=1)
+    assert driver.served_versions == [0, 1]

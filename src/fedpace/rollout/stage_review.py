@@ -10,6 +10,8 @@ import math
 from fedpace.ledger.settings import Settings
 from fedpace.rollout.state import StageEstimate, StageTrial
 from fedpace.serving.estimates import MAX_LOSS, LossPair, Mean, estimate_paired_losses
+from fedpace.serving.failures import compare_report_failures
+from fedpace.serving.state import ServingGate
 
 # The number of reports doubles up to this multiple of `report_count`, so there are four reviews.
 MAX_REPORT_RATIO = 8
@@ -19,11 +21,16 @@ MIN_SCORED_COUNT = 8  # The standard error of fewer reports is unreliable.
 _MAX_CHANGE_RATIO = 1e6  # It keeps the change of a stable loss of 0 finite.
 
 
-def estimate_change(trial: StageTrial, tolerance: float) -> StageEstimate | None:
+def estimate_change(trial: StageTrial, tolerance: float, gate: ServingGate) -> StageEstimate | None:
     """Return None without a usable report."""
     pairs = [LossPair(1.0, *item) for item in trial.losses.values() if _is_usable(*item)]
     if not pairs:
         return None
+    report_count, test = len(pairs), compare_report_failures(gate, trial.losses.values())
+    is_clear = test.is_worse or test.is_unexplained
+    if not is_clear:
+        pairs = [pair for pair in pairs if pair.candidate < MAX_LOSS] or pairs
+    random_count, is_unclear = report_count - len(pairs), test.is_undecided and not is_clear
     loss = estimate_paired_losses(pairs)
     mean = _divide_change(loss.unlimited, loss.unlimited_served_loss)
     # As in the gate, a few large gains excuse no regression that is clearer than they are.
@@ -34,11 +41,12 @@ def estimate_change(trial: StageTrial, tolerance: float) -> StageEstimate | None
     )
     change = limited if is_limited else mean
     return StageEstimate(
-        loss.estimate.report_count,
+        loss.estimate.report_count + random_count,
         change.value,
         change.standard_error,
         is_limited,
-        loss.has_failures,
+        is_clear or loss.has_failures or (is_unclear and test.ratio > 1),
+        is_unclear,
     )
 
 
@@ -62,10 +70,11 @@ def review_trial(trial: StageTrial, settings: Settings) -> None:
         return
     is_worse = shows_harm(estimate, settings)
     is_decided = count >= max_count or (
-        estimate.has_failures
+        (estimate.has_failures and not estimate.are_failures_unclear)
         or (
             count >= MIN_SCORED_COUNT
             and abs(estimate.change - tolerance) > CRITICAL_SCORE * estimate.standard_error
+            and (estimate.change > tolerance or not estimate.are_failures_unclear)
         )
     )
     if not is_decided and count >= trial.required_count:

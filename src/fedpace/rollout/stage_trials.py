@@ -163,7 +163,7 @@ def _allocate_number(metadata: Metadata) -> int:
 
 def _update_estimate(metadata: Metadata, trial: StageTrial) -> None:
     tolerance = metadata.settings.validation.max_regression_ratio
-    trial.estimate = stage_review.estimate_change(trial, tolerance)
+    trial.estimate = stage_review.estimate_change(trial, tolerance, metadata.serving)
 
 
 def _follow_selection(state: LedgerState, release: Release, device_count: int) -> None:

@@ -72,6 +72,7 @@ class StageEstimate(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     standard_error: float
     is_limited: bool = False  # The largest reports were scaled down.
     has_failures: bool = False  # More losses are non-finite for the release than for stable.
+    are_failures_unclear: bool = False  # Random ones could explain them, or hide a surplus.
 
 
 class StageTrial(msgspec.Struct, forbid_unknown_fields=True):

@@ -10,6 +10,7 @@ import operator
 from collections.abc import Sequence
 
 from fedpace.serving.estimates import (
+    ARM_WEIGHTS,
     ArmValue,
     Mean,
     SlopeChange,
@@ -34,6 +35,8 @@ _NORM_NORMAL_VALUE = 2.2
 # The same for a cluster with this share of slow devices. A wrong weight decay has a ratio of 1.4.
 _MIN_SLOW_SHARE, _SLOW_VALID_RATIO, _SLOW_NORMAL_VALUE = 2 / 3, 1.8, 1.0
 _MAX_RESCALING_RATIO = 10.0
+# A cluster is also valid if the first share of the others gain, by the second share of its gain.
+_UNANIMOUS_SHARE, _PROPORTIONAL_SHARE, _MIN_UNANIMOUS_COUNT = 0.9, 0.6, 32
 # That the served arm has no member of a cluster by chance, and the bound on the others' gain.
 _ABSENCE_PROBABILITY, _REST_NORMAL_VALUE = 0.02, 2.0
 
@@ -43,6 +46,14 @@ def list_losses(responses: Sequence[Response]) -> list[ArmValue]:
         ArmValue(weight, observation.training_loss, invitation.usual_loss)
         for weight, invitation, observation, _ in responses
         if observation.training_loss is not None
+    ]
+
+
+def list_square_norms(responses: Sequence[Response]) -> list[ArmValue]:
+    """They are per work fraction, as `ServingGate.recent_square_norms` are."""
+    return [
+        ArmValue(weight, item.norm * item.norm * item.work_fraction, None)
+        for weight, _, item, _ in responses
     ]
 
 
@@ -76,7 +87,9 @@ def count_probe_failures(
     }
 
 
-def estimate_arm_slopes(arms: Sequence[Sequence[Response]]) -> SlopeChange | None:
+def estimate_arm_slopes(
+    arms: Sequence[Sequence[Response]], *, is_format_4: bool = False
+) -> SlopeChange | None:
     arms = [[item for item in arm if item.observation.slope is not None] for arm in arms]
     values = list(map(_list_slopes, arms))
     if (slopes := estimate_slopes(values)) is None or slopes.mean.value >= 0:
@@ -97,13 +110,16 @@ def estimate_arm_slopes(arms: Sequence[Sequence[Response]]) -> SlopeChange | Non
         or _is_much_larger(losses[0], losses[1])
         or (_is_much_larger(norms[0], norms[1]) and have_norms_fallen(arms))
         or _are_slow_devices_converging(arms, cluster)
+        or (not (is_format_4 or has_losses) and _is_gain_proportional(*groups))
     ):
         return slopes
     typical = rest.mean if has_losses else _discount_gain(rest.mean, slopes.mean)
     return slopes._replace(typical=typical, is_contested=True)
 
 
-def estimate_rescaled_slopes(arms: Sequence[Sequence[Response]]) -> Mean | None:
+def estimate_rescaled_slopes(
+    arms: Sequence[Sequence[Response]], arm_weights: Sequence[float] = ARM_WEIGHTS
+) -> Mean | None:
     """Return the slopes' integral if each update's norm were proportional to the root of its loss.
 
     That holds for gradients. Local Adam and clipping equalize the norms, so the devices that hold
@@ -128,12 +144,15 @@ def estimate_rescaled_slopes(arms: Sequence[Sequence[Response]]) -> Mean | None:
                 for weight, slope, ratio in arm
             ]
             for arm in reports
-        ]
+        ],
+        arm_weights,
     )
     return slopes.mean if slopes else None
 
 
-def estimate_unlimited_slopes(arms: Sequence[Sequence[Response]]) -> Mean | None:
+def estimate_unlimited_slopes(
+    arms: Sequence[Sequence[Response]], arm_weights: Sequence[float]
+) -> Mean | None:
     """Return the slopes' integral with the full influence of large updates."""
     slopes = estimate_slopes(
         [
@@ -143,9 +162,31 @@ def estimate_unlimited_slopes(arms: Sequence[Sequence[Response]]) -> Mean | None
                 if item.slope is not None
             ]
             for arm in arms
-        ]
+        ],
+        arm_weights,
     )
     return slopes.mean if slopes else None
+
+
+def _is_gain_proportional(cluster: Sequence[Response], others: Sequence[Response]) -> bool:
+    """Return whether nearly all others gain, and about the same share of their loss as `cluster`.
+
+    A gradient's slope over its squared norm is that share, so larger losses have larger cosines.
+    """
+    cluster_shares, other_shares = (
+        [
+            (item.slope or 0.0) / (item.norm * item.norm * item.work_fraction or math.inf)
+            for _, _, item, _ in group
+        ]
+        for group in (cluster, others)
+    )
+    return (
+        bool(cluster)
+        and len(others) >= _MIN_UNANIMOUS_COUNT
+        and compute_quantile(other_shares, _UNANIMOUS_SHARE) < 0
+        and compute_quantile(other_shares, 0.5)
+        < _PROPORTIONAL_SHARE * compute_quantile(cluster_shares, 0.5)
+    )
 
 
 def _is_cluster_absent_when_served(arms: Sequence[Sequence[ArmValue]]) -> bool:

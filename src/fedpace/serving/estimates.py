@@ -19,7 +19,9 @@ _ABSURD_RATIO, _TAIL_GAP_RATIO = 1e4, 1e3
 # hide a tenth of the fleet whose loss really is several times higher.
 _INFLUENCE_RATIO = 10.0
 # Simpson's rule. The midpoint alone misjudges a path with a loss barrier.
-_ARM_WEIGHTS = (1 / 6, 4 / 6, 1 / 6)
+ARM_WEIGHTS = (1 / 6, 4 / 6, 1 / 6)
+# These are exact for a quadratic loss, and a rare device counts as much in an outer arm.
+EQUAL_ARM_WEIGHTS = (1 / 3, 1 / 3, 1 / 3)
 _TRIMMED_SHARE = 0.25  # At each end. It exceeds the share of a faulty minority.
 _MIN_ARM_COUNT = 3
 # The same limit for an update's norm. A faulty update can be large and point the opposite way.
@@ -191,7 +193,9 @@ def estimate_arm_losses(
     )
 
 
-def estimate_slopes(arms: Sequence[Sequence[ArmValue]]) -> SlopeChange | None:
+def estimate_slopes(
+    arms: Sequence[Sequence[ArmValue]], arm_weights: Sequence[float] = ARM_WEIGHTS
+) -> SlopeChange | None:
     if min(map(len, arms)) < _MIN_ARM_COUNT:
         return None
     estimates = []
@@ -203,7 +207,7 @@ def estimate_slopes(arms: Sequence[Sequence[ArmValue]]) -> SlopeChange | None:
         functions = compute_mean, _compute_trimmed_mean, _cut_gains
         estimates.append([estimate(values, weights) for estimate in functions])
     mean, typical, pessimistic = (
-        _combine_means(means, _ARM_WEIGHTS) for means in zip(*estimates, strict=True)
+        _combine_means(means, arm_weights) for means in zip(*estimates, strict=True)
     )
     return SlopeChange(mean, typical, pessimistic)
 

@@ -131,6 +131,17 @@ def compare_failures(
     return FailureTest(served, candidate, ratio, True, is_unexplained)
 
 
+def compare_report_failures(
+    gate: ServingGate, losses: Iterable[tuple[float | None, float | None]]
+) -> FailureTest:
+    """`losses` are the served and the candidate loss of each validation report."""
+    flags = [(served == MAX_LOSS, candidate == MAX_LOSS) for served, candidate in losses]
+    served, candidate = (
+        count_true(pair[index] for pair in flags if not all(pair)) for index in (0, 1)
+    )
+    return compare_failures(gate, FailureKind.NON_FINITE_REPORT, served, candidate)
+
+
 def record_tests(
     gate: ServingGate,
     tests: dict[FailureKind, FailureTest],
@@ -227,7 +238,10 @@ def _has_lost_share_risen(history: FailureHistory, probes: FailureCount = _NO_JO
         if (
             latest.failed_count >= _LOST_COUNT
             and latest.share - earlier.share > _HARMED_SHARE
-            and _is_share_higher(latest, earlier, _RISE_NORMAL_VALUE)
+            # Half a job corrects the normal approximation of so small a count.
+            and _is_share_higher(
+                latest.add_count(FailureCount(-0.5, 0)), earlier, _RISE_NORMAL_VALUE
+            )
         ):
             return True
     return False

@@ -8,6 +8,7 @@ from collections import defaultdict
 from collections.abc import Iterable
 
 from fedpace.ledger.settings import ValidationSettings
+from fedpace.ledger.state import Metadata
 from fedpace.serving.estimates import (
     LossChange,
     LossPair,
@@ -15,6 +16,7 @@ from fedpace.serving.estimates import (
     compute_mean,
     estimate_paired_losses,
 )
+from fedpace.serving.formats import is_format_4
 from fedpace.serving.loss_level import compute_fleet_loss
 from fedpace.serving.state import (
     Estimate,
@@ -33,6 +35,7 @@ _SLOWEST_CLASS = "speed:slow"
 GROUP_REPORT_COUNT = 6
 _HISTORY_LENGTH, _MIN_HISTORY_LENGTH = 16, 3
 _WORSE_NORMAL_VALUE = 2.2
+_LARGE_RISE_RATIO = 0.25
 _KEPT_GAIN_SHARE = 0.75  # Of `GroupHistory.best_change`.
 # If the mean loss is this multiple of the median, a minority's data decides it, and may be wrong.
 _DOMINANCE_RATIO, _MAX_MEDIAN_RATIO = 30.0, 1.7
@@ -51,6 +54,26 @@ def get_cohort_group(gate: ServingGate, cohort: str) -> str | None:
         return name
     count = sum(name.startswith(COHORT_PREFIX) and name != _OTHER_COHORTS for name in gate.groups)
     return name if count < MAX_COHORT_COUNT else _OTHER_COHORTS
+
+
+def needs_cohort_contact(metadata: Metadata, cohort: str, now_seconds: float) -> bool:
+    """Return whether to note a validator's check-in, for a cohort that has not reported yet.
+
+    A trial's random sample rarely has a device of a small cohort, and asks only known cohorts.
+    """
+    if is_format_4(metadata) or (name := get_cohort_group(metadata.serving, cohort)) is None:
+        return False
+    history = metadata.serving.groups.get(name)
+    seconds = metadata.settings.validation.report_timeout_seconds
+    return history is None or (not history.changes and now_seconds - history.time_seconds > seconds)
+
+
+def record_cohort_contact(metadata: Metadata, cohort: str, now_seconds: float) -> None:
+    gate = metadata.serving
+    if needs_cohort_contact(metadata, cohort, now_seconds) and (
+        name := get_cohort_group(gate, cohort)
+    ):
+        gate.groups.setdefault(name, GroupHistory(now_seconds)).time_seconds = now_seconds
 
 
 def get_loss_pair(weight: float, observation: Observation) -> LossPair:
@@ -156,6 +179,16 @@ def list_unclear_cohorts(
         ):
             names.append(name)
     return names
+
+
+def find_large_rise(estimates: dict[str, Estimate], names: list[str]) -> str | None:
+    """`names` are the cohorts that stayed unclear. One or two reports are never significant."""
+    for name in names:
+        if (item := estimates.get(name)) and (
+            _compute_excess(item, _LARGE_RISE_RATIO) > item.standard_error
+        ):
+            return name
+    return None
 
 
 def are_slow_classes_improving(gate: ServingGate) -> bool:

@@ -73,6 +73,12 @@ def record_losses(
     return included
 
 
+def record_norms(gate: ServingGate, norms: list[float]) -> None:
+    """`norms` are of a version's ordinary updates without a loss, per root of the work fraction."""
+    squares = [limit_loss(norm * norm) for norm in norms[-_RECENT_COUNT:]]
+    gate.recent_square_norms = (gate.recent_square_norms + squares)[-_RECENT_COUNT:]
+
+
 def compute_fleet_loss(gate: ServingGate) -> float:
     """Return the mean magnitude of the recent losses, late ones included, or 0 without any."""
     return compute_tail_mean([loss for _, loss in gate.recent_losses])

@@ -34,6 +34,7 @@ from fedpace.serving.census import panel
 from fedpace.serving.estimates import limit_loss
 from fedpace.serving.formats import is_format_4
 from fedpace.serving.hook import has_valid_verdict, record_evaluation
+from fedpace.serving.loss_level import record_norms
 from fedpace.serving.state import (
     INITIAL_STRICTNESS,
     MAX_STRICTNESS,
@@ -217,6 +218,7 @@ def apply_request(state: LedgerState, record: ValidationRequestRecord) -> bool:
     metadata.time_seconds, gate.silence_seconds = now_seconds, gate.silence_seconds or 0.0
     _record_profile(metadata, device_id, cohort, True, has_job=is_format_4(metadata))
     record_contact(metadata, device_id)
+    groups.record_cohort_contact(metadata, cohort, now_seconds)
     if gate.trial and (lost := requests.find_lost_invitation(gate.trial, device_id)):
         lost.is_lost, gate.trial.review_time_seconds = True, now_seconds
     trials.review_trial_if_due(state, Evidence.VALIDATION)
@@ -319,6 +321,7 @@ def _record_updates(state: LedgerState, record: PublicationRecord, rows: Rows) -
         is_ordinary &= ~broken_devices.record_updates(state, applied)
         indexes = applied["device_index"][is_ordinary & ~has_loss]
         _record_missing_losses(gate, indexes, int(is_ordinary.sum()) - len(indexes))
+        record_norms(gate, _compute_job_norms(applied[is_ordinary & ~has_loss]))
     reported = applied[is_ordinary & has_loss]
     reports = reported[["base_version", "delay_seconds", "training_loss"]].tolist()
     loss_review.record_reports(state.metadata, reports)
@@ -328,6 +331,11 @@ def _record_updates(state: LedgerState, record: PublicationRecord, rows: Rows) -
     for index, loss in reported[["device_index", "training_loss"]].tolist():
         usual = gate.usual_losses.get(index, loss := limit_loss(loss))
         gate.usual_losses[index] = usual + (loss - usual) / _USUAL_LOSS_WINDOW
+
+
+def _compute_job_norms(rows: Rows) -> list[float]:
+    fractions = np.maximum(rows["work_fraction"].astype(np.float64), _MIN_WORK_FRACTION)
+    return list(map(float, get_role_norms(rows)[0] / np.sqrt(fractions)))
 
 
 def _record_missing_losses(

@@ -5,6 +5,7 @@ decide until they have confirmed the slopes, and can refute them afterwards.
 """
 
 import math
+from functools import cached_property
 
 from fedpace.ledger.records import DecisionReason
 from fedpace.serving import groups
@@ -15,11 +16,15 @@ from fedpace.serving.arms import (
     estimate_unlimited_slopes,
     have_norms_fallen,
     list_losses,
+    list_square_norms,
 )
 from fedpace.serving.broken_devices import is_failure_expected, needs_served_probes
 from fedpace.serving.budget import are_probes_cheap, compute_round_trip_count
 from fedpace.serving.estimates import (
+    ARM_WEIGHTS,
+    EQUAL_ARM_WEIGHTS,
     LossChange,
+    Mean,
     SlopeChange,
     compute_plausible_concentration,
     compute_quantile,
@@ -37,6 +42,7 @@ from fedpace.serving.loss_level import (
 )
 from fedpace.serving.review import (
     ABSENCE_RATIO,
+    LARGE_GAIN_RATIO,
     MAX_GROWTH_RATIO,
     MAX_LOSS_EXCESS,
     PROMISING_NORMAL_VALUE,
@@ -68,7 +74,10 @@ _DOUBT_NORMAL_VALUE, _TRUSTED_DOUBT_NORMAL_VALUE = 1.0, 2.0
 _REFUTING_REPORT_COUNT = 48
 _RESCALED_NORMAL_VALUE = 1.0  # Of the bound on the harm that `estimate_rescaled_slopes` shows.
 # Slopes decide only if the probes are expected to have this many of the devices that hold the loss.
-_HOLDER_COUNT, _MAX_TAIL_COUNT = 32, 256
+# Beyond the usual number of probes, the least count applies.
+_HOLDER_COUNT, _MIN_HOLDER_COUNT, _USUAL_TAIL_COUNT, _MAX_TAIL_COUNT = 32, 16, 256, 768
+# Above this concentration, a sample's mean is skewed, so its bound needs the second value.
+_SKEWED_CONCENTRATION, _SKEWED_NORMAL_VALUE = 2.5, 2.8
 _MAX_FAILURE_REQUEST_COUNT, _FAILURE_GROWTH_RATIO = 768, 1.5  # While failures are undecided.
 _MIN_TAIL_SHARE = 0.5  # Of the fleet's `compute_tail_ratio`.
 _MAX_PLAUSIBLE_TAIL = 2.0  # Exponentially distributed losses have a tail ratio of 1.4.
@@ -138,7 +147,7 @@ class ProbeReviewer(Reviewer):
         sample = select_sample(
             self._gate, self._trial, self._fleet, self._now_seconds, Coverage.NONE
         )
-        slopes = estimate_arm_slopes(split_arms(sample.responses))
+        slopes = estimate_arm_slopes(split_arms(sample.responses), is_format_4=self._is_format_4)
         return slopes is not None and slopes.mean.get_upper_bound(PROMISING_NORMAL_VALUE) < 0
 
     def _judge_sample(self) -> DecisionReason | None:
@@ -193,7 +202,7 @@ class ProbeReviewer(Reviewer):
             needs_losses = self._fleet.loss_share >= _MIN_LOSS_SHARE or is_warned
         else:
             needs_losses = False
-        loss, slopes = review.loss, estimate_arm_slopes(arms)
+        loss, slopes = review.loss, estimate_arm_slopes(arms, is_format_4=self._is_format_4)
         if slopes is None or (needs_losses and loss is None):
             return None if self._request_more(MAX_GROWTH_RATIO) else DecisionReason.TOO_FEW_REPORTS
         review.slope, review.has_slope_gain = slopes.mean, self._has_slope_gain(slopes)
@@ -235,6 +244,9 @@ class ProbeReviewer(Reviewer):
         if has_mean_gain and slopes.typical.get_lower_bound(WORSE_NORMAL_VALUE) > 0:
             review.group = groups.MAJORITY_GROUP
             return DecisionReason.GROUP_WORSE
+        if has_mean_gain and slopes.is_contested and self._is_skewed and self._lacks_holders():
+            # A few probes cannot show that the holders of the loss gain the same share as the rest.
+            return None if self._request_more(MAX_GROWTH_RATIO) else DecisionReason.NOT_BETTER
         return self._await_gain(
             slopes.typical if has_mean_gain else slopes.mean, self._normal_value
         )
@@ -277,20 +289,68 @@ class ProbeReviewer(Reviewer):
             and self._is_harmless(slopes.mean, slopes.pessimistic, scale)
             and slopes.typical.get_upper_bound(WORSE_NORMAL_VALUE) < margin
         )
-        return is_sufficient and (self._is_format_4 or not self._may_large_slopes_harm(scale))
+        return is_sufficient and not self._may_large_slopes_harm(scale)
 
     def _may_large_slopes_harm(self, scale: float) -> bool:
         """The limit on large updates hides the harm to a minority that holds most of the loss."""
-        concentration = compute_plausible_concentration([x for _, x in self._gate.recent_losses])
-        required_count = min(_HOLDER_COUNT * (concentration - 1), _MAX_TAIL_COUNT)
-        if len(self._sample.responses) < required_count:
-            self._max_request_count = max(self._max_request_count, math.ceil(2 * required_count))
-            return True
-        arms = split_arms(self._sample.responses)
-        change = estimate_rescaled_slopes(arms) or estimate_unlimited_slopes(arms)
-        return change is not None and (
-            change.get_upper_bound(_UNLIMITED_NORMAL_VALUE) > MAX_LOSS_EXCESS * scale
+        if self._is_format_4:
+            return False
+        normal_value = _SKEWED_NORMAL_VALUE if self._is_skewed else _UNLIMITED_NORMAL_VALUE
+        return self._lacks_holders() or any(
+            change.get_upper_bound(normal_value) > MAX_LOSS_EXCESS * scale
+            for change in self._estimate_large_slopes()
         )
+
+    def _may_holders_fake_gain(self) -> bool:
+        """By chance, the served arm can have more of the few devices that hold the loss."""
+        return self._is_skewed and (
+            self._lacks_holders() or all(item.value > 0 for item in self._estimate_large_slopes())
+        )
+
+    def _estimate_large_slopes(self) -> list[Mean]:
+        arms = split_arms(self._sample.responses)
+        changes = (
+            estimate_rescaled_slopes(arms, weights) or estimate_unlimited_slopes(arms, weights)
+            for weights in (ARM_WEIGHTS, EQUAL_ARM_WEIGHTS)
+        )
+        return [change for change in changes if change is not None]
+
+    @property
+    def _is_skewed(self) -> bool:
+        return (
+            not self._is_format_4
+            and self._concentration > _SKEWED_CONCENTRATION
+            and not self._has_large_gain()
+        )
+
+    @cached_property
+    def _concentration(self) -> float:
+        return compute_plausible_concentration(self._list_recent_magnitudes())
+
+    def _list_recent_magnitudes(self) -> list[float]:
+        """Without losses, the squared norms of the ordinary updates stand for them."""
+        if self._fleet.loss_share < _MIN_LOSS_SHARE:
+            return self._gate.recent_square_norms
+        return [abs(loss) for _, loss in self._gate.recent_losses]
+
+    def _has_large_gain(self) -> bool:
+        """Late updates of much worse weights look like a tail, but that gain outweighs one."""
+        arms, values = split_arms(self._sample.responses), self._list_recent_magnitudes()
+        list_values = list_square_norms if self._fleet.loss_share < _MIN_LOSS_SHARE else list_losses
+        change = estimate_arm_losses(*(list_values(arms[i]) for i in (SERVED_ARM, CANDIDATE_ARM)))
+        gain = -change.limited.get_upper_bound(_UNLIMITED_NORMAL_VALUE) if change else 0.0
+        return gain * len(values) > LARGE_GAIN_RATIO * math.fsum(values)
+
+    def _lacks_holders(self) -> bool:
+        """Return whether the probes are too few for the loss's tail, and then allow more."""
+        if self._fleet.loss_share < _MIN_LOSS_SHARE and not self._is_skewed:
+            return False  # Norms also vary for other reasons than the loss.
+        max_count = max(_MIN_HOLDER_COUNT * self._concentration, _USUAL_TAIL_COUNT)
+        required_count = min(_HOLDER_COUNT * (self._concentration - 1), max_count, _MAX_TAIL_COUNT)
+        if len(self._sample.responses) >= required_count:
+            return False
+        self._max_request_count = max(self._max_request_count, math.ceil(2 * required_count))
+        return True
 
     def _are_slopes_plausible(self) -> bool:
         """Return whether unconfirmed slopes may decide, because the loss level would refute them.
@@ -326,6 +386,10 @@ class ProbeReviewer(Reviewer):
         """A gain can be too small for losses to show. They then only have to rule out harm."""
         review, scale = self._review, abs(loss.estimate.served_loss)
         if (pooled := review.pooled_loss) is None or slopes.mean.value > 0:
+            return False
+        if self._is_skewed and self._may_large_slopes_harm(
+            _estimate_loss_scale(self._sample.responses)
+        ):
             return False
         if not self._has_slope_gain(slopes):
             review.change_ratio = compute_change_ratio(loss.unlimited, scale)
@@ -385,6 +449,8 @@ class ProbeReviewer(Reviewer):
         normal_value = max(self._normal_value, _MIN_UNPAIRED_NORMAL_VALUE)
         if self._has_collapsed(loss) or shows_gain(loss, normal_value, _UNLIMITED_NORMAL_VALUE):
             gain = -min(loss.limited.value, loss.unlimited.value)
+            if not self._has_collapsed(loss) and self._may_holders_fake_gain():
+                return None
             self._confirm_slopes(slopes, gain)
             if gain > _MIN_NORM_GAIN_RATIO * scale > 0:
                 arms, share = split_arms(self._sample.responses), min(gain / scale, 1.0) / 2

@@ -151,7 +151,9 @@ def should_log_validator(
         metadata, device_id, cohort, True, has_job=False
     ):
         return True
-    if needs_contact(metadata, device_id, now_seconds):
+    if needs_contact(metadata, device_id, now_seconds) or groups.needs_cohort_contact(
+        metadata, cohort, now_seconds
+    ):
         return True
     if (trial := gate.get_trial(Evidence.VALIDATION)) is None:
         is_next = gate.next_evidence == Evidence.VALIDATION

@@ -12,7 +12,7 @@ import abc
 import math
 from dataclasses import dataclass, field
 
-from fedpace.ledger.records import DecisionReason, Evidence
+from fedpace.ledger.records import Decision, DecisionReason, Evidence
 from fedpace.ledger.settings import ValidationSettings
 from fedpace.serving.budget import are_probes_cheap, compute_affordable_count
 from fedpace.serving.estimates import (
@@ -47,6 +47,7 @@ _LOSS_HOLDER_COUNT, _MAX_REQUIRED_COUNT = 4, 256
 # Of probes that may confirm the slopes. With one such device per arm, the error is far too low.
 _HEAVY_TAIL_COUNT = 96
 _TAIL_WINDOW_COUNT = 1024  # Reports.
+LARGE_GAIN_RATIO = 0.3  # Of the mean loss. Such a gain outweighs a tail that the sample lacks.
 WORSE_NORMAL_VALUE, PROMISING_NORMAL_VALUE = 2.2, 1.5
 # Candidates that are probably better, but not significantly, may together raise the loss by at most
 # this share. A gain for a few devices, or a small one, would otherwise never be served.
@@ -112,6 +113,16 @@ def record_loss_tail(gate: ServingGate, loss: LossChange) -> None:
     count = loss.estimate.report_count
     gate.loss_concentration = follow_tail(gate.loss_concentration, loss.concentration, count)
     gate.mean_loss = follow_tail(gate.mean_loss, abs(loss.unlimited_served_loss), count)
+
+
+def record_tail_reports(gate: ServingGate, decision: Decision) -> None:
+    """A tail that was a small share of the served loss can be most of a far lower one."""
+    count = min(gate.tail_report_count + decision.report_count, _TAIL_WINDOW_COUNT)
+    if decision.reason == DecisionReason.ACCEPTED and (
+        0 <= decision.candidate_loss < (1 - LARGE_GAIN_RATIO) * decision.served_loss
+    ):
+        count *= decision.candidate_loss / decision.served_loss
+    gate.tail_report_count = count
 
 
 def follow_tail(earlier: float, latest: float, report_count: int) -> float:

@@ -188,7 +188,7 @@ class Comparison(StoredState):
 class GroupHistory(StoredState):
     """A speed class or cohort across trials. Changes are relative to its loss."""
 
-    time_seconds: float  # Of its last report or, before that, its first request.
+    time_seconds: float  # Of its last report or, before that, of a request or a check-in.
     changes: list[float] = []  # Of its latest reports.
     # The sum of its changes in accepted trials, and that sum's variance.
     accepted_change: float = 0.0
@@ -288,6 +288,8 @@ class ServingGate(GateBase):
     mean_loss: float = 0.0
     # The variance of one report's change, over the squared mean loss. None before the first trial.
     change_variance: float | None = None
+    # The reports that could have shown a tail. A large gain can reveal one, and lowers it.
+    tail_report_count: float = 0.0
     # The equal or outlying gains of accepted trials; see `constant_reports.py`.
     accepted_constants: list[ClaimedGain] = []
     failures: dict[FailureKind, FailureHistory] = {}
@@ -301,6 +303,7 @@ class ServingGate(GateBase):
     groups: dict[str, GroupHistory] = {}
     lost_share: float = INITIAL_LOST_SHARE  # Of the requests: those that no report answers.
     recent_losses: list[tuple[float, float]] = []  # Of ordinary updates: the delay and the loss.
+    recent_square_norms: list[float] = []  # Of ordinary updates without a loss, per work fraction.
     resolved_count: int = 0  # The requests behind `lost_share`.
     # Of the latest answered ones among those, if they were validations: the latency and the gap.
     latencies: list[tuple[float, float]] = []

@@ -29,7 +29,7 @@ from fedpace.serving.loss_level import (
 )
 from fedpace.serving.probe_review import ProbeReviewer
 from fedpace.serving.regressions import copy_regressions, restore_regressions
-from fedpace.serving.review import Review, get_request_limits, record_loss_tail
+from fedpace.serving.review import Review, get_request_limits, record_loss_tail, record_tail_reports
 from fedpace.serving.sample import Coverage, do_slow_devices_agree
 from fedpace.serving.state import (
     INITIAL_STRICTNESS,
@@ -83,6 +83,13 @@ def _start_trial(metadata: Metadata, evidence: Evidence, candidate: Candidate) -
     gate.groups = {
         name: item for name, item in gate.groups.items() if item.time_seconds >= oldest_seconds
     }
+    if not is_format_4(metadata):  # A cohort that has left without any report is not awaited.
+        oldest_seconds = now_seconds - requests.get_max_gap_seconds(metadata)
+        gate.groups = {
+            name: item
+            for name, item in gate.groups.items()
+            if item.changes or item.time_seconds >= oldest_seconds or item.accepted_change
+        }
     remove_silent_validators(metadata)
     limits = get_request_limits(gate, evidence, budget.start_trial(gate, evidence, now_seconds))
     gate.trial = Comparison(
@@ -372,6 +379,7 @@ def _learn_from_trial(
         record_loss_tail(gate, review.loss)
     if review.change_variance is not None:
         gate.change_variance = review.change_variance
+        record_tail_reports(gate, decision)
     if review.is_level_outdated:
         gate.loss_level.lowest = None
         if gate.baseline is None or reason != DecisionReason.ACCEPTED:

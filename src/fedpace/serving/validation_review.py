@@ -10,13 +10,15 @@ from fedpace.serving.constant_reports import remove_constants
 from fedpace.serving.estimates import (
     MAX_LOSS,
     LossChange,
+    Mean,
     estimate_paired_losses,
     pool_changes,
 )
-from fedpace.serving.failures import FailureTest, compare_failures, count_true
+from fedpace.serving.failures import FailureTest, compare_report_failures
 from fedpace.serving.history import REASONS_WITHOUT_RESULT
 from fedpace.serving.review import (
     ABSENCE_RATIO,
+    LARGE_GAIN_RATIO,
     REQUEST_MARGIN,
     WORSE_NORMAL_VALUE,
     Reviewer,
@@ -38,9 +40,9 @@ _LAST_NORMAL_VALUE = 2.0  # For the only look at all of a small fleet's validato
 _MAX_ERROR_RATIO, _MAX_CHANGE_SHARE = 0.05, 0.25
 # The limits on such a trial's requests: a count, and a share of the fleet's validators.
 _MAX_REQUEST_COUNT, _MAX_FLEET_SHARE = 2048, 0.5
-# Of that limit. A smaller first sample can lack the whole tail. A larger gain outweighs it.
-_FIRST_TRIAL_SHARE, _UNTRAINED_GAIN_RATIO = 1 / 8, 0.3
+_TAIL_SEARCH_SHARE = 1 / 4  # Of that limit. Trials with fewer reports in all can lack the tail.
 _MIN_EFFECTIVE_COUNT = 16  # Of its reports, if each counts with its share of the loss.
+_MIN_HOLDER_COUNT = 4  # Of the degrees of freedom of such a sample.
 _MATERIAL_RATIO = 0.05
 _CLEAR_GAIN_RATIO, _CLEAR_GAIN_TRIAL_COUNT = 0.1, 3
 # Shares of the gate's age. Waiting for the first costs little; after the second, a newer
@@ -70,18 +72,11 @@ class ValidationReviewer(Reviewer):
     def _compare_failures(self) -> FailureTest:
         """Reports beyond the sample count too, as one non-finite loss makes the mean non-finite."""
         reports = [item.observation for item in self._trial.invitations.values()]
-        flags = [
-            (item.served_loss == MAX_LOSS, item.candidate_loss == MAX_LOSS)
-            for item in reports
-            if item is not None
-        ]
-        served, candidate = (
-            count_true(pair[index] for pair in flags if not all(pair)) for index in (0, 1)
-        )
-        test = compare_failures(self._gate, FailureKind.NON_FINITE_REPORT, served, candidate)
-        is_complete = self._fleet.sampling_ratio == 1 and len(flags) >= self._fleet.validator_count
-        is_refuted = is_complete and not any(has_failed for _, has_failed in flags)
-        return FailureTest(test.served, candidate) if is_refuted else test
+        losses = [(item.served_loss, item.candidate_loss) for item in reports if item is not None]
+        test = compare_report_failures(self._gate, losses)
+        is_complete = self._fleet.sampling_ratio == 1 and len(losses) >= self._fleet.validator_count
+        is_refuted = is_complete and not any(loss == MAX_LOSS for _, loss in losses)
+        return FailureTest(test.served, test.candidate) if is_refuted else test
 
     def _judge_estimates(self, *, has_failures: bool = False) -> DecisionReason | None:
         review, gate, tolerance = self._review, self._gate, self._settings.max_regression_ratio
@@ -127,6 +122,8 @@ class ValidationReviewer(Reviewer):
                 # The strictness compensates for many small trials, not for a few precise ones.
                 normal_value = self._normal_value = WORSE_NORMAL_VALUE
         if not is_last and is_heavy:
+            if not is_format_4:
+                loss = loss._replace(unlimited=self._widen_error(loss))
             # The largest gains are then the few reports that matter, so they must not be cut off.
             loss = loss._replace(pessimistic=loss.unlimited)
             mean_loss = gate.mean_loss or abs(loss.unlimited_served_loss)
@@ -171,15 +168,35 @@ class ValidationReviewer(Reviewer):
         count, error = len(self._sample.responses), min(change.standard_error / scale, 1.0)
         variance = follow_tail(earlier or 0.0, error * error * count, count)
         self._review.change_variance, first_count = variance, 0.0
-        if earlier is None and (is_heavy or -_UNTRAINED_GAIN_RATIO * scale < change.value < 0):
-            first_count = _FIRST_TRIAL_SHARE * self._get_max_precise_count()
+        if is_heavy or -LARGE_GAIN_RATIO * scale < change.value < 0:
+            first_count = _TAIL_SEARCH_SHARE * self._get_max_precise_count()
+            first_count -= self._gate.tail_report_count
         # After a trial without a gain, a gain is likelier to come from a sample without the tail.
-        is_repeated = self._gate.strictness > INITIAL_STRICTNESS and change.value < 0
+        is_repeated = self._has_last_trial_refused() and change.value < 0
         if not (is_heavy or is_repeated):
             return first_count
         max_error = max(_MAX_ERROR_RATIO, _MAX_CHANGE_SHARE * abs(change.value) / scale)
         effective_count = _MIN_EFFECTIVE_COUNT * loss.concentration
         return max(first_count, variance / (max_error * max_error), effective_count)
+
+    def _widen_error(self, loss: LossChange) -> Mean:
+        """A sample that lacks the large rises has both too low a mean and too low an error."""
+        change, gate = loss.unlimited, self._gate
+        holder_count = max(change.sample_size / loss.concentration, _MIN_HOLDER_COUNT)
+        change = change._replace(sample_size=min(change.sample_size, holder_count))
+        lacks_tail = 2 * loss.concentration < gate.loss_concentration
+        if gate.change_variance is None or not (lacks_tail or self._has_last_trial_refused()):
+            return change
+        scale = abs(loss.unlimited_served_loss)
+        error = scale * math.sqrt(gate.change_variance / len(self._sample.responses))
+        return change._replace(standard_error=max(change.standard_error, error))
+
+    def _has_last_trial_refused(self) -> bool:
+        reasons = [item.reason for item in self._gate.decisions[-1:]]
+        return self._gate.strictness > INITIAL_STRICTNESS or any(
+            reason != DecisionReason.ACCEPTED and reason not in REASONS_WITHOUT_RESULT
+            for reason in reasons
+        )
 
     def _get_max_precise_count(self) -> float:
         validator_count = self._fleet.sampling_ratio * self._fleet.known_validator_count
@@ -288,6 +305,9 @@ class ValidationReviewer(Reviewer):
             review.wait_cause, review.group = HoldCause.RARE_COHORT, names[0]
             review.awaited_cohorts = names if can_ask else []
             return None
+        if not self._is_format_4 and (name := groups.find_large_rise(review.groups, names)):
+            review.group = name
+            return DecisionReason.GROUP_WORSE
         since_seconds = self._now_seconds - ABSENCE_RATIO * timeout_seconds
         review.group = groups.find_silent_regressing_group(
             gate, review.groups, tolerance, since_seconds

@@ -15,11 +15,6 @@ from tests.policy.properties.fleets import (
 from tests.policy.properties.quadratic_task import QuadraticTask
 
 for_each_seed = pytest.mark.parametrize(("seed", "reporting"), [(0, "loss"), (1, "nothing")])
-_ROLLBACK_HOLD = pytest.mark.xfail(
-    strict=True,
-    raises=AssertionError,
-    reason="without validation, the served model waits for reports after a rollback",
-)
 
 
 def nudge_option(policy):
@@ -75,11 +70,7 @@ def test_option_change_keeps_the_progress(seed, reporting):
     ("is_guarded", "slack_tick_count"),
     [(False, 30), (True, 30 + 60 + 2 * 32), (True, 30)],
 )
-def test_rollback_continues_from_the_served_weights(
-    request, seed, reporting, is_guarded, slack_tick_count
-):
-    if is_guarded and reporting == "loss":  # The first trial needs more reports than 0.3.0 did.
-        request.applymarker(_ROLLBACK_HOLD)
+def test_rollback_continues_from_the_served_weights(seed, reporting, is_guarded, slack_tick_count):
     _, fleet, expected = start_interrupted_run(seed, reporting, is_guarded)
     entry, served = fleet.state.get_current_entry(), fleet.read_checkpoint().inference
     fleet.run_ticks(10)

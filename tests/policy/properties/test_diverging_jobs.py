@@ -31,7 +31,6 @@ def test_diverging_jobs_of_a_very_small_fleet_are_withheld(device_count):
     assert np.median(compute_peak_ratios(device_count, 0.4, 48)) <= 1.05
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a few jobs give skewed slopes")
 def test_diverging_jobs_of_five_devices_are_withheld_with_every_seed():
     assert max(compute_peak_ratios(5, 0.4, 48)) <= 1.05
 
