@@ -404,6 +404,20 @@ def test_clock_that_returns_from_a_later_month_adds_no_usage_of_the_previous_one
     assert count_jobs_after_a_lead(ledger, lead_days) == expected_count
 
 
+@pytest.mark.parametrize(("format_version", "expected_count"), [(4, 2), (5, 1)])
+def test_first_job_of_a_month_while_the_clock_is_behind_adds_no_usage_of_the_previous_one(
+    format_version, expected_count
+):
+    (ledger := Ledger(format_version)).upload_update()  # In March.
+    ledger.advance_time(25)
+    ledger.step_clock(-10)
+    ledger.upload_update()
+    assert ledger.count_monthly_jobs() == 2  # It may be March, so it gets no new allowance.
+    ledger.step_clock(10)
+    ledger.advance_time(0.1)
+    assert ledger.count_monthly_jobs() == expected_count
+
+
 def test_clock_that_returns_from_two_later_months_loses_no_usage():
     (ledger := Ledger()).upload_update()
     for _ in range(2):

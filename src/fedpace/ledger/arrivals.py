@@ -12,7 +12,6 @@ from fedpace.ledger.data_usage import (
     add_job,
     add_jobs,
     compute_earlier_usage,
-    get_month,
     store_earlier_usage,
 )
 from fedpace.ledger.devices import DEVICE_DTYPE, compute_device_key, compute_device_keys
@@ -56,7 +55,7 @@ def _add_segment(
 ) -> None:
     metadata, devices, updates = state.metadata, state.devices, state.updates
     now, lengths = metadata.time_seconds, state.payload_lengths
-    month_start_seconds = get_month(metadata.clock, now).first_arrival_seconds
+    month_start_seconds = rules.get_usage_month(metadata).first_arrival_seconds
     for header in headers:
         key, base_version = compute_device_key(header.device_id), header.base_version
         index, row = devices.find_row(key)
@@ -141,7 +140,7 @@ def _add_columns(state: LedgerState, record: BatchRecord, rules: Rules) -> None:
 def _add_column_usage(state: LedgerState, devices: Rows, headers: Rows, rules: Rules) -> None:
     lengths, reported_bytes = np.array(state.payload_lengths), headers["downloaded_bytes"]
     download_bytes = np.where(reported_bytes, reported_bytes, lengths[_FLOAT32])
-    month = get_month(state.metadata.clock, now := state.metadata.time_seconds)
+    month, now = rules.get_usage_month(state.metadata), state.metadata.time_seconds
     if rules.keeps_earlier_usage:
         store_earlier_usage(devices, month, now, rules.compute_max_usage_age(state.metadata))
     add_jobs(devices, month, lengths[headers["encoding"]], download_bytes)

@@ -21,6 +21,7 @@ _JOB_REQUEST_COUNT = 3
 _MAX_KIBIBYTES = _MAX_EARLIER_SECONDS = 2**32 - 1
 
 MIN_MONTH_SECONDS = 28 * 86400
+_MAX_COMPARED_PERIOD_COUNT = 4  # Each record of updates compares them.
 
 
 class DataUsage(NamedTuple):
@@ -49,6 +50,20 @@ class Month(NamedTuple):
 def get_month(clock: ClockHistory, now_seconds: float) -> Month:
     """Return the month in which traffic counts. A wall clock that is set back restores it."""
     return _find_month(clock, now_seconds, len(clock.periods))
+
+
+def get_latest_month(clock: ClockHistory, now_seconds: float) -> Month:
+    """Return the present month or, if it began later, that of a recent earlier offset.
+
+    A device's usage from before it must stay apart, in case a clock that was set back returns.
+    """
+    counts = _list_recent_period_counts(clock, now_seconds)[-_MAX_COMPARED_PERIOD_COUNT:]
+    months = (_find_month(clock, now_seconds, count) for count in reversed(counts))
+    return max(months, key=lambda month: month.first_arrival_seconds)
+
+
+def _list_recent_period_counts(clock: ClockHistory, now_seconds: float) -> range:
+    return range(clock.count_periods(now_seconds - MIN_MONTH_SECONDS), len(clock.periods) + 1)
 
 
 def _find_month(clock: ClockHistory, now_seconds: float, period_count: int) -> Month:
@@ -116,7 +131,7 @@ def compute_month_age(clock: ClockHistory, now_seconds: float) -> float:
 
     That is the present month by the lowest offset of the last MIN_MONTH_SECONDS.
     """
-    counts = range(clock.count_periods(now_seconds - MIN_MONTH_SECONDS), len(clock.periods) + 1)
+    counts = _list_recent_period_counts(clock, now_seconds)
     wall_seconds = now_seconds + min(clock.get_period(count).offset_seconds for count in counts)
     # An arrival time is rounded down, by less than a second.
     return wall_seconds - _get_month_of_day(int(wall_seconds // 86400))[0] + 1

@@ -11,7 +11,7 @@ import msgspec
 
 from fedpace.ledger import census_updates, records
 from fedpace.ledger.clock import get_reading_interval
-from fedpace.ledger.data_usage import compute_month_age
+from fedpace.ledger.data_usage import Month, compute_month_age, get_latest_month
 from fedpace.ledger.records import ClockRecord, Extent, Record, VersionEntry
 from fedpace.ledger.repetitions import is_repetition
 from fedpace.ledger.rounding_trial import RoundingLimit, record_reports
@@ -40,6 +40,10 @@ class Rules:
     def get_max_update_norm(self, metadata: Metadata) -> float:
         """A node that lags the ledger may have checked an update against an earlier setting."""
         return metadata.settings.max_update_norm
+
+    def get_usage_month(self, metadata: Metadata) -> Month:
+        """Return the month at whose start a device's usage becomes its earlier usage."""
+        return get_latest_month(metadata.clock, metadata.time_seconds)
 
     def compute_max_usage_age(self, metadata: Metadata) -> float:
         """Return the age in seconds up to which a device's usage of an earlier month is kept."""

@@ -4,7 +4,7 @@ import math
 from collections.abc import Collection
 
 from fedpace.ledger import records
-from fedpace.ledger.data_usage import MIN_MONTH_SECONDS
+from fedpace.ledger.data_usage import MIN_MONTH_SECONDS, Month, get_month
 from fedpace.ledger.records import ClockRecord, Extent, Record, VersionEntry
 from fedpace.ledger.rounding_trial import RoundingLimit
 from fedpace.ledger.rows import Rows
@@ -25,6 +25,9 @@ from fedpace.serving.step_inputs import StepInputs
 
 class Format4Rules(Rules):
     """Release 0.4.0. Nodes also apply these rules during a rolling upgrade from it."""
+
+    def get_usage_month(self, metadata: Metadata) -> Month:
+        return get_month(metadata.clock, metadata.time_seconds)
 
     def compute_max_usage_age(self, metadata: Metadata) -> float:
         return MIN_MONTH_SECONDS
