@@ -170,3 +170,14 @@ By a developer (a model) who wrote none of these changes, from the differences b
 | `6e7932a8`: three barriers before a test damages a member | As strict. A barrier deletes an absent key and adds no revision, so the same record is damaged. The test still requires the reason for the refusal in the log before the promotion |
 
 Guarantee 28 has its wording of release 0.3.0 again. Guarantee 45's "or reported losses" followed a change of the design, not a failing run: until [now](fault-suite-gaps.md), no history had a loss.
+
+## The bound on a flapping site's votes
+
+An independent tester (a model) noted that `8ca4e62e` **weakened** `test_flapping_node_regains_its_vote_only_a_few_times_a_day`. It allowed a site that fails every five minutes two or four votes a day, and now covers only nodes without a declared domain.
+
+That bound contradicts [a prompt return after any outage](bugs/returned-domain-waits-for-vote.md#second-attempt), without which guarantee 33 does not hold. Its author kept two others, each with a test in `tests/server/test_voter_planner.py`:
+
+- A site's vote moves only for an outage of at least 15 s, or 300 s if no node can stand in.
+- A site that fails during every join displaces a working voter at most seven times a day.
+
+A site that completes each join and then fails for longer has no daily bound. The scenarios `voters.flapping_*` are unchanged, and declare no domains.

@@ -19,6 +19,10 @@ With six nodes in three sites and 150 sessions/s, on a shared machine:
 
 The machine was busier in the first run. At 60 sessions/s, the time before the fix was 2.1 and 3.0 s.
 
+## A restarted node's 4.6 s (not reproduced)
+
+In one run of [`sites.sequence`](../site-sequence.md#runs), at 150 sessions/s and a load average of 40 to 85, a restarted node acknowledged its first upload 4.6 s after its first check-in. To find the cause, the three sites lost power in turn, eight times in all, 80 ms apart and with a trace of the supervisors' requests. At 30 sessions/s on three cores, the 16 nodes took 0.6 to 2.0 s, of which the upload itself took at most 0.9 s, and no check failed. So there is no cause, fix or test yet. Pauses of 3.6 to 9.4 s that a tester (a model) saw after single faults on release 0.4.0 did not appear either: the longest was 1.6 s.
+
 ## Cost
 
 A lagging node receives up to three copies of its backlog. A backlog above 2 MiB is still read from etcd.

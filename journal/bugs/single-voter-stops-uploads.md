@@ -28,7 +28,7 @@ The next trace showed another 5 s, from the second failure on: the manager asked
 | With aborted writes | 6.1, 10.7 and 10.6 s | 12.1 s |
 | With both | 6.0, 5.2 and 5.4 s | 6.7 s |
 
-Each row is one run at 60 sessions/s on three shared cores, without a violation. Where the system call is forbidden, as in most containers, the removal waits as before.
+Each row is one run at 60 sessions/s on three shared cores, without a violation. An independent tester (a model) once measured 9.1 s, which was not examined. Where the system call is forbidden, as in most containers, the removal waits as before.
 
 ## What remains
 

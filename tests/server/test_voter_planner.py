@@ -202,6 +202,27 @@ def test_earlier_pauses_delay_no_vote_that_uploads_wait_for():
     assert create_planner("AABb", removed="n2", **options).plan_invitations() == ["n3"]
 
 
+def test_site_that_never_stays_for_a_whole_join_gets_a_vote_only_a_few_times_a_day():
+    """Every 20 s, n2 answers for 3 s. If it gets a vote, it is cut off before its promotion."""
+    times, move_count = {}, 0
+    for now_seconds in range(0, DAY_SECONDS, 20):
+        planner = create_planner("ABcA", removal_times=times, n2=Observation(3))
+        planner = dataclasses.replace(planner, now_seconds=now_seconds)
+        if removal := planner.plan_removal():
+            times, move_count = planner.build_removal_times(removal), move_count + 1
+            planner = create_planner("ABCa", removal_times=times, n2=Observation(0, 15, 17))
+            planner = dataclasses.replace(planner, now_seconds=now_seconds + 17)
+            times = planner.build_removal_times(planner.plan_removal())
+    assert 0 < move_count <= 7
+
+
+@pytest.mark.parametrize(("layout", "outage_seconds"), [("ABC", 299), ("ABCa", 14)])
+def test_site_that_fails_only_briefly_keeps_its_vote_however_often(layout, outage_seconds):
+    """So its vote moves only once for each outage that outlasts the removal's timeout."""
+    absent = Observation(0, outage_seconds, outage_seconds)
+    assert create_planner(layout, removal_times={"n2": [1.0] * 9}, n2=absent).plan_removal() is None
+
+
 def test_flapping_node_without_a_declared_domain_regains_its_vote_only_a_few_times_a_day():
     """n2 answers for 5 minutes and is then removed."""
     absent = Observation(absent_seconds=300, not_voting_seconds=300)
