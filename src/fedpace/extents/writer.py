@@ -258,7 +258,9 @@ async def _wait_for_quorum(
     if domains.is_durable(stored := list_stored()):
         return
     errors = {name: task.result() for name, task in tasks.items() if task.done()}
-    causes = "; ".join(f"{name}: {errors.get(name, 'no answer') or 'stored'}" for name in tasks)
+    is_possible = domains.is_durable(name for name in tasks if errors.get(name) is None)
+    pending_cause = "no answer" if is_possible else "not awaited"
+    causes = "; ".join(f"{name}: {errors.get(name, pending_cause) or 'stored'}" for name in tasks)
     is_full = any(isinstance(error, DiskFullError) for error in errors.values())
     raise (DiskFullError if is_full else UnavailableError)(
         f"{len(stored)} of required_count={domains.required_count} copies were stored, in "
