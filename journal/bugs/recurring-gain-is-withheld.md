@@ -26,6 +26,8 @@ A quarter of the validators gains 91% in each season. The cells count the served
 
 With eight validators, at most 2 of 9 seasons were served before and after. That was not traced.
 
+**Regression.** Another independent tester (a model) then had a false gain serve a rise of 8%, which lay with a tenth of the fleet that held most of the loss. The bound used the unlimited change, but the 3% were charged with the limited one, and a trial that failed to discard the false reports refunded them. The larger change is now charged, and a sample that still has a claimed gain refunds nothing. `test_false_gain_excuses_no_slow_rise_of_the_largest_losses` shows it.
+
 **Limit.** If every trial shows the same gain and a cost to the rest, the costs use up the 3%. Swapping the two versions in a request would expose the firmware, but a device predicts with the first of them.
 
 **Tests.** `test_recurring_gain_of_a_minority_is_served` and `test_gain_that_recurs_in_the_next_trial_is_served`, which has an expected failure for the limit.

@@ -121,3 +121,30 @@ def test_false_gain_is_remembered_while_its_devices_are_offline(device_count):
         driver.run_fleet(hours * HOUR, check_in_seconds=5, version_seconds=900)
         assert (1.0, 0.6) in [item[:2] for item in driver.gate.accepted_constants]
     assert compute_true_loss(driver.metadata.inference_version) <= 1.05 * compute_true_loss(10)
+
+
+def test_false_gain_excuses_no_slow_rise_of_the_largest_losses():
+    """From version 5 on, a tenth with 40 times the others' loss gets worse, and the others gain."""
+    fleet, generator = create_validators(200), random.Random(1)
+    faulty, holders = set(fleet[::5]), set(fleet[1::10])
+    levels = {item: generator.lognormvariate(0, 0.2) for item in fleet}
+    falsify_losses = create_constant(1.0, 0.6, 0.01)
+
+    def get_loss(validator, version):
+        level, ratio = (40, 1.003) if validator in holders else (1, 0.995)
+        return levels[validator] * level * 0.9 ** min(version, 5) * ratio ** max(version - 5, 0)
+
+    class FaultyDriver(GateDriver):
+        def compute_losses(self, validator, trial):
+            if validator in faulty:
+                return falsify_losses(generator)
+            return super().compute_losses(validator, trial)
+
+    driver = FaultyDriver(fleet, get_loss, noise=0.001, max_reports_per_hour=1e8)
+    driver.check_in(fleet[0])
+    driver.run_fleet(6 * HOUR, check_in_seconds=1, version_seconds=360)
+    served_loss, lowest_loss = (
+        sum(get_loss(item, version) for item in fleet)
+        for version in (driver.metadata.inference_version, 5)
+    )
+    assert served_loss <= 1.05 * lowest_loss

@@ -100,6 +100,10 @@ def remove_constants(gate: ServingGate, pairs: list[LossPair]) -> list[LossPair]
     return [pair for pair in pairs if not _find_constant(constants, pair, limit, share)] or pairs
 
 
+def has_claimed_gain(gate: ServingGate, pairs: list[LossPair]) -> bool:
+    return any(_is_near(pair, item) for item in gate.accepted_constants for pair in pairs)
+
+
 def _has_cluster(pairs: list[LossPair], gain: ClaimedGain) -> bool:
     min_count = max(_CLUSTER_SHARE * len(pairs), _CLUSTER_COUNT)
     return sum(_is_near(pair, gain) for pair in pairs) >= min_count

@@ -6,7 +6,7 @@ from msgspec.structs import replace
 
 from fedpace.ledger.records import DecisionReason, Evidence
 from fedpace.serving import groups
-from fedpace.serving.constant_reports import remove_constants
+from fedpace.serving.constant_reports import has_claimed_gain, remove_constants
 from fedpace.serving.estimates import (
     MAX_LOSS,
     LossChange,
@@ -132,6 +132,11 @@ class ValidationReviewer(Reviewer):
         is_better = self._shows_gain(loss, normal_value) or (is_last and self._has_clear_gain(loss))
         scale = abs(loss.estimate.served_loss)
         review.change_ratio = compute_change_ratio(loss.limited, scale)
+        if is_gain_claimed:  # The unlimited change may then be a harm in every trial.
+            ratio = compute_change_ratio(loss.unlimited, abs(loss.unlimited_served_loss))
+            review.change_ratio = max(review.change_ratio, ratio)
+        if has_claimed_gain(gate, kept):  # It may be false, so it offsets no earlier harm.
+            review.change_ratio = max(review.change_ratio, 0.0)
         is_harmless = self._is_harmless(
             loss.unlimited, loss.pessimistic, scale, is_gain_claimed=is_gain_claimed
         )
