@@ -771,6 +771,7 @@ DEFAULT_SCENARIOS = {
     ),
 }
 SCENARIOS = DEFAULT_SCENARIOS | {
+    "erasure_with_small_blocks": replace(DEFAULT_SCENARIOS["erasure"], constants=_SMALL_BLOCKS),
     "old_disk_hard_case": replace(
         _UNARCHIVED, faults=[sequences.run_old_disk_hard_case], round_count=20, seconds=3600
     ),
