@@ -408,8 +408,9 @@ def test_clock_that_returns_from_a_later_month_adds_no_usage_of_the_previous_one
 def test_first_job_of_a_month_while_the_clock_is_behind_adds_no_usage_of_the_previous_one(
     format_version, expected_count
 ):
-    (ledger := Ledger(format_version)).upload_update()  # In March.
-    ledger.advance_time(25)
+    (ledger := Ledger(format_version)).advance_time(10)
+    ledger.upload_update()  # On March 20.
+    ledger.advance_time(15)
     ledger.step_clock(-10)
     ledger.upload_update()
     assert ledger.count_monthly_jobs() == 2  # It may be March, so it gets no new allowance.
