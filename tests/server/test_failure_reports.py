@@ -8,8 +8,11 @@ import msgspec
 import pytest
 
 from fedpace.ledger.devices import compute_device_key
+from fedpace.ledger.records import encode_value
 from fedpace.ledger.settings import Settings
-from fedpace.protocol.messages import CheckIn
+from fedpace.log.ledger_log import MAX_RECORD_BYTES
+from fedpace.protocol import labels
+from fedpace.protocol.messages import CheckIn, FailureCode
 from fedpace.protocol.reasons import RefusedError
 from fedpace.rollout.failures import FailureTally
 from fedpace.rollout.membership import compute_position
@@ -110,6 +113,19 @@ def test_share_of_failures_holds_for_a_large_canary(
     (release := metadata.channels.release).device_count = 60_000
     assert (review_release(metadata, release, 0.0).action == "abort") == is_aborted
     assert count_failed_devices(release) == pytest.approx(failed_count, rel=0.09)
+
+
+def test_failures_of_every_label_during_an_import_are_logged_in_records_that_fit():
+    """A partial import has twice the limit on labels."""
+    tally = FailureTally()
+    state = SimpleNamespace(find_labels=lambda device_id: (device_id,))
+    for index, code in itertools.product(range(2 * labels.MAX_LABEL_COUNT), FailureCode):
+        label = f"{'n' * labels.MAX_NAME_BYTES}={index:0{labels.MAX_VALUE_BYTES}}"
+        tally.add_failure(state, label, code, is_other_version=True)
+    logged = list(iter(lambda: tally.take_record("first", 1, 0.0), None))
+    assert max(len(encode_value(record)) for record in logged) < MAX_RECORD_BYTES
+    counts = [count for record in logged for label, _, count in record.counts if label]
+    assert counts == [1] * (2 * labels.MAX_LABEL_COUNT * len(FailureCode))
 
 
 async def test_failure_counts_only_against_the_version_that_it_names(coordinator):

@@ -15,6 +15,7 @@ from fedpace.rollout.promotion import MAX_FAILED_COUNT, get_key_rank
 from fedpace.rollout.state import FailureCount
 
 ALL_DEVICES = ""  # In place of a label.
+_MAX_RECORD_ENTRY_COUNT = 8192  # About 1 MB with the longest labels. The others wait for the next.
 
 
 class FailureTally:
@@ -55,9 +56,10 @@ class FailureTally:
         if not (self._counts or self._failed_keys):
             return None
         self._record_count += 1
-        counts = [(*key, count) for key, count in self._counts.items()]
+        keys = list(self._counts)[:_MAX_RECORD_ENTRY_COUNT]
+        counts = [(*key, self._counts.pop(key)) for key in keys]
         canary = self._release_version, _select_lowest_keys(self._failed_keys)
-        self._counts, self._failed_keys = Counter(), set()
+        self._failed_keys = set()
         return FailureRecord(node, incarnation, now_seconds, self._record_count, counts, *canary)
 
 
