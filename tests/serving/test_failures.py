@@ -8,7 +8,8 @@ import pytest
 from fedpace.ledger.snapshot import encode_snapshot
 from fedpace.protocol.messages import FAILURE_HEADER
 from fedpace.serving.check_ins import build_job_record, build_refusal_record, must_precede_update
-from fedpace.serving.failures import are_jobs_failing
+from fedpace.serving.failures import are_jobs_failing, record_tracked_job
+from fedpace.serving.state import ServingGate
 from tests.serving.test_probes import ProbedFleet
 from tests.support.core import MemoryCoordinator
 from tests.support.failing_fleet import FailingFleet
@@ -203,3 +204,11 @@ def test_lost_jobs_that_begin_late_on_any_weights_hold_no_gains():
     fleet.run_until(HOUR)
     assert fleet.get_served_mean() > 0.9
     assert not are_jobs_failing(fleet.state.gate)
+
+
+def test_rise_of_lost_jobs_stays_suspicious_in_a_small_fleet():
+    gate, suspicions = ServingGate(), []
+    for is_lost in [False] * 34 + [False, False, False, False, True] * 20:
+        record_tracked_job(gate, is_lost=is_lost)
+        suspicions.append(are_jobs_failing(gate))
+    assert all(suspicions[-60:])

@@ -5,7 +5,7 @@ import pytest
 
 from fedpace.ledger.devices import compute_device_key
 from fedpace.serving.census import panel
-from fedpace.serving.departures import has_group_departed, list_departed_labels
+from fedpace.serving.departures import has_group_departed, list_awaited_labels, list_departed_labels
 from fedpace.serving.hold import get_hold
 from tests.serving.test_outage_start import compute_peak_ratio, start_outage
 from tests.support.core import MemoryCoordinator
@@ -85,3 +85,17 @@ def test_departure_of_one_of_50_labels_shows(is_offline, is_batched):
         record_contacts(coordinator, {names[i]: start_seconds + phases[i] for i in online})
     assert list_departed_labels(coordinator.state) == ["label:region=0"] * is_offline
     assert has_group_departed(coordinator.state) or not is_offline
+
+
+def test_consecutive_outages_of_small_labels_hold_for_an_eighth_of_the_time():
+    """Every half hour, the next of 30 sites goes offline for that long."""
+    coordinator, names = MemoryCoordinator(), [f"meter-{index}" for index in range(420)]
+    store_labels(coordinator, {name: (f"site={i % 30}",) for i, name in enumerate(names)})
+    metadata, holds = coordinator.state.metadata, []
+    for step in range(-3, 48):
+        metadata.time_seconds += 600
+        online = [i for i in range(420) if step < 0 or i % 30 != step // 3]
+        seconds = metadata.time_seconds - 600
+        record_contacts(coordinator, {names[i]: seconds + 600 * i / 420 for i in online})
+        holds.append(bool(list_awaited_labels(coordinator.state)))
+    assert holds == [False] * 3 + [True] * 6 + [False] * 42

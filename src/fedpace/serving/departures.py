@@ -33,6 +33,7 @@ _MISSED_COUNT = 4  # Expected contacts of a group. Chance explains none with a p
 # A fleet can have 1,000 labels, and each is a chance for a false alarm. Rarer ones do not count
 # among a trial's requests.
 _MIN_LABEL_COUNT, _MIN_LABEL_SHARE = 12, 0.05
+_LABEL_HOLD_PERIOD_RATIO = 8  # A series of small labels holds for one part in so many of the time.
 _PANEL_CONTACT_COUNT = 2048  # They must reach back beyond the time that the census needs.
 _MAX_PRESENCE_RATIO = 0.5  # Of `report_timeout_seconds`: the longest wait for contacts.
 
@@ -99,7 +100,7 @@ def defer_acceptance(state: LedgerState, trial: Comparison, review: Review) -> N
             names += list_label_groups(state, item.device_id)
             contacts.append(_Contact(item.time_seconds, names, not item.is_for_cohort))
             trial_counts.update(names if key in trial.invitations else ())
-    names = sorted({*_list_departed_groups(state, contacts), *list_departed_labels(state)})
+    names = sorted({*_list_departed_groups(state, contacts), *list_awaited_labels(state)})
     if names := [name for name in names if trial_counts[name] < GROUP_REPORT_COUNT]:
         review.reason = None if is_validation else DecisionReason.CANCELLED
         review.wait_cause, review.awaited_cohorts = HoldCause.RARE_COHORT, names
@@ -124,7 +125,7 @@ def has_group_departed(state: LedgerState, candidate_version: int = -1) -> bool:
         _Contact(seconds, _format_groups(label_sets[index]))
         for seconds, index in zip(rows["seen_seconds"].tolist(), indexes, strict=True)
     ]
-    return bool(_list_departed_groups(state, contacts) or list_departed_labels(state))
+    return bool(_list_departed_groups(state, contacts) or list_awaited_labels(state))
 
 
 def is_batch_served(state: LedgerState) -> bool:
@@ -142,6 +143,24 @@ def is_batch_served(state: LedgerState) -> bool:
         is_batched and oldest_seconds < last_seconds <= newest_seconds
         for last_seconds, is_batched in departures
     )
+
+
+def list_awaited_labels(state: LedgerState) -> list[str]:
+    """Return the departed labels, unless a series of them has held the served model for too long.
+
+    Among many labels, one can always have just gone offline.
+    """
+    gate, names = state.metadata.serving, list_departed_labels(state)
+    max_seconds = get_departure_seconds(state.settings.validation)
+    start_seconds = gate.label_hold_seconds
+    age_seconds = 0.0 if start_seconds is None else state.time_seconds - start_seconds
+    if names and max_seconds <= age_seconds < _LABEL_HOLD_PERIOD_RATIO * max_seconds:
+        return []
+    if not names:
+        gate.label_hold_seconds = None
+    elif start_seconds is None or age_seconds >= max_seconds:
+        gate.label_hold_seconds = state.time_seconds
+    return names
 
 
 def list_departed_labels(state: LedgerState) -> list[str]:

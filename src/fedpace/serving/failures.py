@@ -187,9 +187,16 @@ def record_unusable_reports(gate: ServingGate, trial: Comparison) -> None:
 def record_tracked_job(gate: ServingGate, *, is_lost: bool) -> None:
     """A suspicious share must not become the usual one, unless the served weights show it too."""
     history = gate.failures.setdefault(FailureKind.LOST_PROBE, FailureHistory())
-    if len(history.latest_jobs) >= _LATEST_JOB_COUNT and not _has_lost_share_risen(history):
+    had_risen = _has_lost_share_risen(history)
+    if len(history.latest_jobs) >= _LATEST_JOB_COUNT and not had_risen:
         record_jobs(gate, FailureKind.LOST_PROBE, count_true(history.latest_jobs[:1]))
-    history.latest_jobs = [*history.latest_jobs[1 - _LATEST_JOB_COUNT :], is_lost]
+    flags = history.latest_jobs = [*history.latest_jobs[1 - _LATEST_JOB_COUNT :], is_lost]
+    if not had_risen and _has_lost_share_risen(history):
+        # The jobs before the rise remain its reference, although further ones would displace them.
+        earlier = flags[: -_LATEST_JOB_COUNT // 2]
+        if count_true(earlier).share <= count_true(flags).share / 2:
+            record_jobs(gate, FailureKind.LOST_PROBE, count_true(earlier))
+            del flags[: len(earlier)]
 
 
 def can_count_refusal(gate: ServingGate) -> bool:

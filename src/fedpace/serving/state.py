@@ -298,6 +298,7 @@ class ServingGate(GateBase):
     # For `lost_jobs.py`: the start and the version by device_id, and the share of jobs to sample.
     tracked_jobs: dict[str, tuple[float, int]] = {}
     tracked_share: float = 0.0
+    label_hold_seconds: float | None = None  # Since when departed labels have withheld candidates.
     loss_level: LossLevel = msgspec.field(default_factory=LossLevel)
     median_ratio: float = 1.0  # The rise of the median device's loss that acceptances have caused.
     groups: dict[str, GroupHistory] = {}
