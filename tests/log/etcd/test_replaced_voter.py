@@ -2,6 +2,7 @@
 
 import asyncio
 import contextlib
+import shutil
 import signal
 
 import pytest
@@ -31,9 +32,7 @@ async def test_old_machine_forms_no_quorum_with_an_old_disk(cluster: EtcdCluster
 
 
 async def test_old_machine_forms_no_quorum_with_a_copied_certificate(cluster: EtcdCluster):
-    """The first member's machine shares its certificate with the old one."""
-    cluster._node_tls["node1"] = cluster._node_tls["node3"]
-    await check_no_second_quorum(cluster, _OBSERVATION_SECONDS)
+    await check_no_second_quorum(cluster, _OBSERVATION_SECONDS, shares_certificate=True)
 
 
 async def test_old_machine_forms_no_quorum_beside_a_voter_of_release_0_3_0(cluster: EtcdCluster):
@@ -50,6 +49,7 @@ async def check_no_second_quorum(
     observation_seconds: float,
     first_flag: str = "TEST_DEFAULT",
     second_flag: str = "TEST_DEFAULT",
+    shares_certificate: bool = False,
 ) -> None:
     """Each flag is an environment variable of that member of the cold start."""
     old_voter = cluster.voters["node3"]
@@ -58,6 +58,9 @@ async def check_no_second_quorum(
     # machine does not receive its removal afterwards.
     cluster.signal_nodes(signal.SIGSTOP, "node3")
     await cluster.append_records(20, record_bytes=1 << 20)
+    if shares_certificate:  # With the first member. etcd reads the files for each handshake.
+        directories = (cluster._node_tls[name].directory for name in ("node1", "node3"))
+        shutil.copytree(*directories, dirs_exist_ok=True)
     replace_paused_node(cluster, "node3")
     await cluster.crash_at_failpoint("node3", "gate.after_add")
     await cluster.append_records(5)
