@@ -12,7 +12,7 @@ The suite passed while independent testers (models) found dozens of bugs in rele
 | A gate that serves everything would pass that | | Once a good model is served, a fifth of the devices trains towards a wrong optimum. That raised the training weights' loss from 0.072 to 0.39, while the served loss stayed at 0.102 |
 | The voters change | The harness's own list, which `sites.sequence` and runs on other machines lack | The ledger's records. Two nodes of one domain among three never excuse an outage, or a vote that has not moved back would excuse its own stall |
 | Check 33 had no time limit without declared domains, and read only one kind of fault | | Only two declared domains lift the limit, and any kind that contains `lose_domain` or `lose_voter` counts |
-| Checks 33 and 37 could not run beside an operator | | They omit the operator's pauses. `voters.with_operator` then also kills two of the new voters |
+| Checks 33 and 37 could not run beside an operator | | They omit the operator's pauses. `voters.with_operator` has both |
 | Check 28 excused a report that a pause had ignored | | The exception is gone. In `training.validators`, a validation takes up to 1 s, and a prompt report must be recorded |
 | One administrator at a time | | `administration.concurrent` has three. A confirmed promotion needs a record |
 | Incremental seals need 524,289 devices, and the tree 25 holders after the selection, so about 96 nodes | Real sizes do not fit beside other scenarios | The nodes replace those constants: blocks of 128 rows, and four holders among seven nodes. A run fails unless a seal reused changed rows, or a holder added a group's totals |

@@ -587,7 +587,7 @@ DEFAULT_SCENARIOS = {
         guarantees=(*_LOSING_VOTERS.guarantees, REBUILD_GUARANTEE),
     ),
     "voters.with_operator": replace(
-        _run_once(_LOSING_VOTERS, voter_faults.lose_voters_in_turn, faults.kill_two_nodes),
+        _run_once(_LOSING_VOTERS, voter_faults.lose_voters_in_turn, faults.kill_all_nodes),
         node_count=4,
         has_operator=True,
         guarantees=(*_LOSING_VOTERS.guarantees, *OPERATOR_GUARANTEES, REBUILD_GUARANTEE),
