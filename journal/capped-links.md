@@ -137,3 +137,21 @@ Wrong guesses of the measurer:
 - The delay's relay is a Python process. On busy cores it added its own queue, and a healthy cluster told 11 of 54 devices per second to wait. With the relay at the highest priority, none waited. Where a cell has two runs, the second has that priority.
 
 Not run on the last build: any of these conditions. Not run with any window: 10 million values, BBR, a cap on the inbound direction alone, and any overload longer than a minute.
+
+## Runs of the first cases that failed
+
+The scripts that first showed the collapse offer five times their own closed loop's rate from one process, and require 80% of that rate.
+
+| Run | Build | Result |
+|---|---|---|
+| Jobs, beside other tests | Before b827911e | **52%** |
+| Reconnection, on a quiet machine | b827911e | **72%** |
+| Two independent testers' recorded runs under overload | Before b827911e | **Both failed the check that under 1% of the requests fail, and one missed the deadline, at 23 s.** Their records are gone, and were not examined |
+| Reconnection, three cores of a busy machine | 3eeb401f | **64%** with 4% steal time, 97%, 93% |
+| Jobs, the same cores | a8e028b0, 3eeb401f | 105%; 107%, 119%, 119% |
+| Reconnection, alternately | b827911e | 88%, 81%, 92% |
+| | 3eeb401f | 85%, 99%, 91% |
+
+**The reconnection's generator is saturated.** In the six alternating runs it ran or waited for a core 96 to 100% of the time, with over 400 new TLS connections per second, and its event loop lagged by 1.0 to 1.6 s on average. A trace of the run with 64% shows the effect. Each node had admitted 50 to 250 uploads whose bodies the generator had not sent yet, the links were 56% used, and the bodies then arrived in bursts. The script's own guard only looks for 5% of idle time on all cores together, which a single saturated process does not reach. So the result falls with that process's share of a core. The runs with 52% and 72% were not traced, and probably had that cause; the jobs' failure did not recur. The scripts are unchanged.
+
+A node refuses what exceeds its link, so under overload a check of the failure rate cannot pass. The missed deadline fits [the least limit of several workers](bugs/workers-multiply-the-least-limit.md), which is not confirmed.

@@ -6,6 +6,8 @@
 
 **Fix.** After the promotion, applied entries count as progress while the member gains on the leader. Counting all of them would never time out a join that hangs elsewhere.
 
+**Rerun.** In one run of the tester's script, four restarts had their vote after 36, 31, 75 and 63 s, and no join timed out. The last two shared their cores with a test run.
+
 **Cost.** One status request, and polls of the member's own metrics, beside the join's next stage.
 
 **Test.** `test_entries_after_the_promotion_are_progress`.

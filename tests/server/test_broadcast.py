@@ -2,6 +2,7 @@
 
 import asyncio
 import math
+from functools import partial
 from types import SimpleNamespace
 
 import pytest
@@ -15,6 +16,7 @@ from fedpace.server.ingest.spool_files import SpoolFiles
 from fedpace.server.replica import broadcast
 from fedpace.server.replica.broadcast import Broadcast
 from fedpace.server.status.cluster import StatusCollector, _list_silent_names
+from fedpace.transport import progress as progress_module
 from fedpace.transport.channel import Channel
 from fedpace.transport.tcp_info import TcpInfo
 
@@ -158,3 +160,29 @@ async def test_fetch_of_earlier_bytes_outlasts_its_timeout_while_they_move(
     spool.add_handlers(channel)
     assert await channel.call(FIND_PARTIAL, PartialUpload("key", "meter", 0, 1024)) == 100
     assert timeouts == [pytest.approx(expected_seconds, abs=0.01)]
+
+
+@pytest.mark.parametrize(
+    ("bytes_per_second", "expected_seconds"), [(125_000, 2), (500_000, 15), (10**9, 15)]
+)
+async def test_slow_holder_delays_a_resumed_upload_for_a_bounded_time(
+    tmp_path, monkeypatch, bytes_per_second, expected_seconds
+):
+    monkeypatch.setattr(progress_module, "time", clock := SimpleNamespace(monotonic=lambda: 0.0))
+    peer, channel = Peer(), Channel()
+
+    def read_info():
+        return TcpInfo(transferred_bytes=int(bytes_per_second * clock.monotonic()))
+
+    async def send_forever(member, name, parts, seconds, progress):
+        with progress.observe_connection(read_info):
+            while seconds > 0 and clock.monotonic() < 100:
+                clock.monotonic = partial(float, clock.monotonic() + seconds)
+                seconds = progress.compute_remaining_seconds()
+        raise UnavailableError("the transfer has stalled")
+
+    peer.call_with_buffers = send_forever
+    spool = Spool(SpoolFiles(tmp_path), Limits(), peer.broadcast, 8_800_000, lambda: None, float)
+    spool.add_handlers(channel)
+    assert await channel.call(FIND_PARTIAL, PartialUpload("key", "meter", 0, 8_800_000)) == 0
+    assert clock.monotonic() == pytest.approx(expected_seconds, abs=0.2)

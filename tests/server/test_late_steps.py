@@ -30,6 +30,11 @@ def test_version_is_published_between_changes_that_are_faster_than_its_step(
     assert wait_until(change_and_get_version) == 1
 
 
+_VOIDED_STEP = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the step looks hung, so the change passes"
+)
+
+
 def create_late_replica(monkeypatch, overdue_seconds, step_seconds):
     """Return a replica on a virtual clock, whose version appears after `step_seconds`."""
     coordinator = MemoryCoordinator()
@@ -44,7 +49,7 @@ def create_late_replica(monkeypatch, overdue_seconds, step_seconds):
 
     monkeypatch.setattr(late_steps, "time", SimpleNamespace(monotonic=clock.get_time))
     monkeypatch.setattr(late_steps, "asyncio", SimpleNamespace(sleep=advance_clock))
-    return SimpleNamespace(state=coordinator.state, clock=clock)
+    return SimpleNamespace(state=coordinator.state, clock=clock, last_step_seconds=0.0)
 
 
 @pytest.mark.parametrize(
@@ -64,6 +69,7 @@ async def test_change_waits_only_for_a_late_step_and_for_a_bounded_time(
     [
         pytest.param(4, 10, True, 10, id="long_step"),
         pytest.param(4, 25, True, 25, id="very_long_step"),
+        pytest.param(4, 40, True, 40, id="step_beyond_the_period", marks=_VOIDED_STEP),
         pytest.param(100, 2, True, 2, id="after_an_outage"),
         pytest.param(4, 1000, True, 26, id="hung_step"),
         pytest.param(4, 1000, False, 0, id="failing_step"),
@@ -84,6 +90,15 @@ async def test_repeated_change_takes_effect_after_the_step(
             break
     commit_record.assert_awaited_once()
     assert replica.clock.seconds == pytest.approx(expected_seconds, abs=0.25)
+
+
+@pytest.mark.parametrize(("seconds", "is_late"), [(-1, False), (2, False), (4, True)])
+def test_changes_that_waited_together_pass_after_the_version(monkeypatch, seconds, is_late):
+    """The last step ended `seconds` ago, and the next version has been due since its start."""
+    replica = create_late_replica(monkeypatch, 12, 1000)
+    age_seconds = replica.clock.get_time() - replica.state.get_current_entry().time_seconds
+    replica.last_step_seconds = age_seconds - seconds
+    assert late_steps.is_step_late(replica) == is_late
 
 
 def test_pause_and_repair_of_the_membership_never_wait():

@@ -107,6 +107,13 @@ async def test_transfers_get_most_of_a_link_that_one_flow_shares(delay_seconds):
     assert (await link.measure_traffic(24))[0] > 8e6
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the flow could be the devices'")
+async def test_short_transfer_gets_half_of_a_link_that_one_flow_shares():
+    link = SimulatedLink(12e6)
+    link.other_delay_seconds, link.other_variation, link.other_flow_count = 0.04, 0.3, 1
+    assert (await link.measure_traffic(5))[0] > 6e6
+
+
 async def test_transfers_do_not_compete_while_the_service_waits_for_the_link():
     link = SimulatedLink(12e6, minimum_rate=1e6)
     link.other_delay_seconds, link.windows[0].can_compete = 0.04, False

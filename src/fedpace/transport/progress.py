@@ -18,8 +18,9 @@ _STALL_SECONDS, _MINIMUM_BYTES = 4.0, 64 << 10
 class TransferProgress:
     """The progress of one or more calls. It asks the kernel only at a deadline."""
 
-    def __init__(self, minimum_bytes: int = _MINIMUM_BYTES) -> None:
-        self._minimum_bytes = minimum_bytes
+    def __init__(self, minimum_bytes: int = _MINIMUM_BYTES, max_seconds: float = math.inf) -> None:
+        """After `max_seconds`, the transfer counts as stalled in any case."""
+        self._minimum_bytes, self._end_time = minimum_bytes, time.monotonic() + max_seconds
         self._byte_counts: dict[Callable[[], TcpInfo], int] = {}  # At the last progress.
         self._progress_time = -math.inf
 
@@ -41,7 +42,7 @@ class TransferProgress:
             if (info := read_info()).transferred_bytes >= byte_count + self._minimum_bytes:
                 self._byte_counts[read_info] = info.transferred_bytes
                 self._progress_time = max(self._progress_time, now - info.idle_seconds)
-        return self._progress_time + _STALL_SECONDS - now
+        return min(self._progress_time + _STALL_SECONDS, self._end_time) - now
 
     @asynccontextmanager
     async def limit_time(self, timeout_seconds: float) -> AsyncIterator[None]:

@@ -34,8 +34,11 @@ def is_routine_change(state: LedgerState, record: records.Record) -> bool:
 
 
 def is_step_late(replica: Replica) -> bool:
-    overdue_seconds = replica.state.compute_overdue_seconds(replica.clock.get_time())
-    return overdue_seconds % _PERIOD_SECONDS > _LATE_SECONDS
+    """After a long step the next version is overdue at once, but its own step has just begun."""
+    state, now_seconds = replica.state, replica.clock.get_time()
+    commit_seconds = state.get_current_entry().time_seconds + replica.last_step_seconds
+    step_seconds = min(state.compute_overdue_seconds(now_seconds), now_seconds - commit_seconds)
+    return max(step_seconds, 0.0) % _PERIOD_SECONDS > _LATE_SECONDS
 
 
 async def wait_for_late_step(

@@ -57,7 +57,7 @@ class Spool:
             bytes,
             timeout_seconds=_PEER_TIMEOUT_SECONDS + transfer_seconds,
             skips_failing_members=True,
-            has_large_answers=True,
+            max_answer_bytes=max_payload_length,
         )
         self._discard_on_members = broadcast.register_query(
             "discard_partial",

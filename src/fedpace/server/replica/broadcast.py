@@ -22,8 +22,10 @@ _SentQuery = TypeVar("_SentQuery", contravariant=True)
 
 # For a member whose heartbeats fail. It may have returned since the last one.
 SILENT_TIMEOUT_SECONDS = 0.5
-# A large answer has begun with this many bytes. On a full link, it gets that much longer to begin.
-_PROGRESS_BYTES, _FULL_LINK_SECONDS = 8 << 10, 4.0
+# A large answer progresses while this share of the largest arrives at each check, but at least this
+# many bytes. It may take at most this long, which is below the 20 s timeout of deploy/nginx.conf.
+_PROGRESS_SHARE, _MINIMUM_PROGRESS_BYTES, _MAX_LARGE_ANSWER_SECONDS = 0.1, 8 << 10, 15.0
+_FULL_LINK_SECONDS = 4.0  # On a full link, it gets that much longer to begin.
 
 
 class QueryFunction(Protocol[_SentQuery, _Answer]):
@@ -70,7 +72,7 @@ class Broadcast:
         *,
         timeout_seconds: float = 2.0,
         skips_failing_members: bool = False,
-        has_large_answers: bool = False,
+        max_answer_bytes: int = 0,
         list_silent_names: Callable[[list[_Answer]], Collection[str]] | None = None,
     ) -> QueryFunction[_Query, _Answer]:
         """Serve `answer_query` to peers, and return a function that calls it on all members.
@@ -79,7 +81,7 @@ class Broadcast:
         `timeout_seconds`. One at a time still calls it, to notice its recovery. A slow node fails
         such queries on purpose, since its late answers would delay every caller.
 
-        With `has_large_answers`, a call continues beyond `timeout_seconds` while its bytes move.
+        With `max_answer_bytes`, a call continues beyond `timeout_seconds` while it progresses.
 
         `list_silent_names` gets the answers so far. A query waits only SILENT_TIMEOUT_SECONDS for
         the members that it returns.
@@ -99,9 +101,10 @@ class Broadcast:
 
         async def call_member(client: PeerClient, member: Member, query: _Query) -> _Answer | None:
             seconds, progress = timeout_seconds, None
-            if has_large_answers:
+            if max_answer_bytes:
                 seconds += _FULL_LINK_SECONDS * self.link.was_congested(time.monotonic())
-                progress = TransferProgress(_PROGRESS_BYTES)
+                byte_count = max(int(_PROGRESS_SHARE * max_answer_bytes), _MINIMUM_PROGRESS_BYTES)
+                progress = TransferProgress(byte_count, _MAX_LARGE_ANSWER_SECONDS)
             try:
                 answer = await send_call(client, member, call, query, seconds, progress)
             except UnavailableError:
