@@ -40,7 +40,9 @@ A site that fails again within seconds of its return now meets a move in progres
 
 The price is that a site which fails every minute now moves its vote twice each time, with two working voters during both moves. `test_flapping_node_regains_its_vote_only_a_few_times_a_day` required the opposite for declared domains, and now covers only the others.
 
-**Distant sites: failed.** Six nodes in three sites, 80 ms apart, had 30 sessions/s on three cores of a machine with a load average of 100. A trace of every request showed these steps of one return, after the changes of the next paragraph's first sentence:
+Without added delay, one site was cut off four times in a row, on three cores at 10% steal time. No check failed. After the last three returns, its node was promoted in 5.0, 4.7 and 3.0 s. **After the first, it was not within 14 s,** when the next partition began: an invitation on a connection from before the healing timed out, and every step took about four times as long as later, for a reason that the trace does not show.
+
+**Distant sites: failed.** Six nodes in three sites, 80 ms apart, had 30 sessions/s on three cores of a machine with a load average of 100. A trace of every request showed these steps of one return, which already had the first three changes below:
 
 | Step | Seconds |
 |---|---|
