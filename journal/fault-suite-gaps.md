@@ -20,3 +20,25 @@ The suite passed while independent testers (models) found dozens of bugs in rele
 The faulty firmware first began after 40 s. On slow cores, a rollback then left too little time to reach the target, so it now begins with that target.
 
 None of the new scenarios is in CI's rotation, since a few runs do not show that they pass for every seed.
+
+## Bugs of release 0.4.0 that a history can show
+
+The first two rows were run against that release's source, once each.
+
+| Bug | Check |
+|---|---|
+| [An abort counts as staleness](bugs/abort-counts-as-staleness.md) | 11, with 1,189 violations in `administration.concurrent` |
+| [A pause discards reports](bugs/pause-discards-reports.md) | `training.validators`, with 25 violations. The check first excused any report near a fault, and missed all of them |
+| [A command infers its outcome](bugs/command-infers-its-outcome.md) | 18, 38 and 41 in `administration.concurrent`. That run did not hit the race |
+| [Expiring updates ignore the least interval](bugs/expiring-updates-ignore-minimum-interval.md) | 40; shown only on a doctored history |
+| [A returned domain waits for its vote](bugs/returned-domain-waits-for-vote.md) | 33 in [`sites.sequence`](site-sequence.md) |
+| A worse model is served | `training.*`, only for faulty firmware in a fifth of the fleet |
+
+**The suite still shows none of these,** which have only their own tests:
+
+- A trial between equal models, and 100,000 updates from a probe.
+- A candidate that is NaN on only part of the fleet, a stage with a higher loss, and a region's outage.
+- The sign of a constant zero. Release 0.4.0 lost it only in a model with running statistics, and passed the check of constants.
+- The removal of every first node, a new domain, an interrupted `node remove`, and an upgrade under faults.
+- Full links, a full spool, the limit of connections, and erasure with over 4,096 files.
+- A device's failure reports, the C client, and the schema's signature.

@@ -15,7 +15,7 @@ UNCONDITIONAL_REASONS = ("unavailable", "overloaded")
 
 def check_failure_rates(evidence: Evidence, verdict: Verdict) -> None:
     """Bound the share of each kind of request that fails outside the faults."""
-    faults, load_end = list_disturbed_intervals(evidence), evidence.run.load_end
+    faults, load_end = _list_disturbed_intervals(evidence), evidence.run.load_end
     starts = [start for start, _ in faults]
     latest_ends = [-math.inf, *itertools.accumulate((end for _, end in faults), max)]
     request_counts, failure_counts, examples = Counter[str](), Counter[str](), {}
@@ -37,7 +37,7 @@ def check_failure_rates(evidence: Evidence, verdict: Verdict) -> None:
         )
 
 
-def list_disturbed_intervals(evidence: Evidence) -> list[Interval]:
+def _list_disturbed_intervals(evidence: Evidence) -> list[Interval]:
     """Return, sorted, each fault until FAILOVER_SECONDS after all its nodes served again."""
     return sorted(
         (

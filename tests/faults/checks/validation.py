@@ -6,7 +6,6 @@ import math
 from collections import Counter, defaultdict
 
 from tests.faults.checks.evidence import Evidence, Verdict
-from tests.faults.checks.refusals import list_disturbed_intervals
 from tests.faults.history import (
     CHANNEL_GUARANTEE,
     PIN_GUARANTEE,
@@ -69,9 +68,9 @@ def check_probe_gate(evidence: Evidence) -> Verdict:
 
 
 def check_requested_reports(evidence: Evidence) -> Verdict:
-    """A prompt report is recorded, also during a pause, unless a fault or rollback intervenes."""
-    verdict, excluded = Verdict(), list_disturbed_intervals(evidence)
-    excluded += [(event.start, event.end) for event in evidence.get_events("rollback")]
+    """A prompt report is recorded, also during a pause, unless a rollback intervenes."""
+    verdict = Verdict()
+    excluded = [(event.start, event.end) for event in evidence.get_events("rollback")]
     request_times = {
         (item.response.validation_trial, item.device_id): item.start
         for item in evidence.requests
@@ -86,7 +85,7 @@ def check_requested_reports(evidence: Evidence) -> Verdict:
         ):
             is_ignored = request.response.status == "ignored"
             verdict.require(not is_ignored, "a requested report was ignored", request)
-    verdict.require(verdict.evidence_count, "no prompt report was sent outside the faults")
+    verdict.require(verdict.evidence_count, "no prompt report was sent")
     return verdict
 
 
