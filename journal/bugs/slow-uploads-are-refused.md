@@ -5,10 +5,11 @@
 | Arrivals | Release 0.4.0 | The first [window](../transfer-window.md) | Now |
 |---|---|---|---|
 | Evenly spaced | None failed | None | Not run |
-| Poisson | 6 `unavailable` | 27 `overloaded` | None |
+| Poisson, unseeded | 6 `unavailable` | 27 `overloaded` | None with the first attempt; 4 `overloaded` beside another cluster |
+| Poisson, three seeds that all builds share | None | 14, 0 and 0 `overloaded` | None |
 | Evenly spaced, beside a bulk flow | 85 `unavailable` | Commits took 11 s, and the script failed | Not run |
 
-Each is one run. With the flow, the copies get less than they need, so no build can pass.
+The other cells are single runs. With the flow, the copies get less than they need, so no build can pass.
 
 **Cause.** Another program's queue had been suspected, but a trace showed none. A random cluster of commits filled the least limit of 8 slots, so nothing started for 12 s, while the bodies that had started 10 s earlier kept arriving. Then the link was idle for 10 s, until the new bodies arrived. The waiters of the first phase were refused.
 

@@ -45,6 +45,14 @@ def test_node_is_slow_only_beside_a_faster_majority(delay_seconds, peer_delays, 
     assert state.is_slow == is_slow
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="it begins like a lasting load")
+def test_load_of_a_few_seconds_does_not_make_a_node_slow():
+    state = SlownessState()
+    add_comparisons(state, round(3 / slowness._INTERVAL_SECONDS), 0.3)
+    add_comparisons(state, 1, 0.002)
+    assert not state.is_slow
+
+
 def test_brief_changes_of_the_delay_change_nothing():
     state = SlownessState()
     for _ in range(5):
