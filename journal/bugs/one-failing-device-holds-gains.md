@@ -30,4 +30,6 @@ The longest run with one device had an hourly one. Until it has had a probe of t
 
 **Harm.** Of 72 runs in six small fleets whose candidates fail on one or more devices, 9 served such weights before, and 8 after. Those 8 have one harmed device of 12, which is at the test's limit of 7.5%. The second figure includes the count of lost jobs, which was added meanwhile.
 
+**Regression.** An independent tester (a model) found that the lost probes of a device that never reports a loss were omitted too. Only its answered ones are now. The tester also asked for the first expected failure's exact case, which still took 13.6 hours: the device missed all 48 served probes. If only the candidate has failures, a trial now sends up to 144, and that case takes 7.8 hours. With the other changes of the gate, the first row above became 6.7 and 11.8.
+
 **Test.** `tests/serving/test_broken_devices.py`.

@@ -3,7 +3,11 @@
 import math
 
 import pytest
+from msgspec.structs import replace
 
+from fedpace.ledger.devices import compute_device_key
+from fedpace.serving.broken_devices import is_failure_expected
+from fedpace.serving.state import FailureStreak, Invitation, Observation, ServingGate
 from tests.support.failing_fleet import FailingFleet
 
 HOUR = 3600
@@ -12,8 +16,9 @@ HOUR = 3600
 class BreakingFleet(FailingFleet):
     """From version 10 on, the device `broken_index` of 12 has the loss `faulty_loss`."""
 
-    def __init__(self, outcome, harmed_share, broken_index, faulty_loss=math.nan):
-        super().__init__(outcome, harmed_share, device_count=12, seed=broken_index)
+    def __init__(self, outcome, harmed_share, broken_index, faulty_loss=math.nan, seed=None):
+        seed = broken_index if seed is None else seed
+        super().__init__(outcome, harmed_share, device_count=12, seed=seed)
         self._broken_index, self._faulty_loss = broken_index, faulty_loss
 
     def upload_update(self, index, version, update, loss):
@@ -36,6 +41,20 @@ def test_device_that_breaks_after_some_uploads_delays_no_gain(outcome, broken_in
     fleet = BreakingFleet(outcome, 0.0, broken_index, faulty_loss)
     fleet.run_until(8 * HOUR)
     assert fleet.get_served_mean() > 0.9
+
+
+def test_first_device_that_breaks_after_some_uploads_delays_no_gain():
+    fleet = BreakingFleet("refused", 0.0, 0, seed=2)
+    fleet.run_until(10 * HOUR)
+    assert fleet.get_served_mean() > 0.9
+
+
+def test_device_that_never_reports_a_loss_still_shows_harm_by_other_failures():
+    gate = ServingGate(failure_streaks={compute_device_key("meter-0")[0]: FailureStreak(2, 1)})
+    probe = Invitation("meter-0", 0.0, 0, 1.0, False)
+    assert is_failure_expected(gate, replace(probe, observation=Observation(1.0)))
+    assert not is_failure_expected(gate, replace(probe, is_lost=True))
+    assert not is_failure_expected(gate, replace(probe, is_lost=True, is_refused=True))
 
 
 @pytest.mark.parametrize("outcome", ["refused", "no_loss"])

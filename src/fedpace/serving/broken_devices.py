@@ -25,7 +25,9 @@ from fedpace.serving.state import (
 _SMALL_FLEET_COUNT = 256
 _MIN_STREAK_COUNT = 2
 _FEW_STREAK_COUNT = 4
-_MAX_SURPLUS_COUNT = 48  # Of the served arm's probes, while a trial awaits one of a failing device.
+# Of the served arm's probes, while a trial awaits one of a failing device. The second count applies
+# if only the candidate has failures, since no further probes of the candidate can then accept it.
+_MAX_SURPLUS_COUNT, _MAX_UNEXPLAINED_COUNT = 48, 144
 
 
 def is_refused_on_any_weights(gate: ServingGate, device_id: str) -> bool:
@@ -34,12 +36,10 @@ def is_refused_on_any_weights(gate: ServingGate, device_id: str) -> bool:
 
 
 def is_failure_expected(gate: ServingGate, probe: Invitation) -> bool:
-    """A device that never reports a loss still shows harm by a refusal."""
+    """A device that never reports a loss still shows harm by a refused or lost probe."""
     streak = _find_streak(gate, probe.device_id)
     return (
-        streak is not None
-        and _is_broken(gate, streak)
-        and (streak.is_refused or not probe.is_refused)
+        streak is not None and _is_broken(gate, streak) and (streak.is_refused or probe.has_report)
     )
 
 
@@ -67,10 +67,11 @@ def record_updates(state: LedgerState, rows: Rows) -> NDArray[np.bool_]:
     return is_broken
 
 
-def needs_served_probes(gate: ServingGate, trial: Comparison) -> bool:
+def needs_served_probes(gate: ServingGate, trial: Comparison, *, is_unexplained: bool) -> bool:
     """Return whether a probe of the served weights may still show that a device is broken."""
     surplus_count = trial.arm_counts[SERVED_ARM] - min(trial.arm_counts)
-    if surplus_count >= _MAX_SURPLUS_COUNT or len(gate.failure_streaks) > _FEW_STREAK_COUNT:
+    max_count = _MAX_UNEXPLAINED_COUNT if is_unexplained else _MAX_SURPLUS_COUNT
+    if surplus_count >= max_count or len(gate.failure_streaks) > _FEW_STREAK_COUNT:
         return False
     probes = trial.invitations.values()
     names = {item.device_id for item in probes if item.arm == CANDIDATE_ARM}

@@ -166,7 +166,8 @@ class ProbeReviewer(Reviewer):
         elif not any(test.is_unexplained for test in tests):
             return reason
         review.is_held_by_failures = True
-        if needs_served_probes(self._gate, self._trial):
+        is_unexplained = any(test.is_unexplained for test in tests)
+        if needs_served_probes(self._gate, self._trial, is_unexplained=is_unexplained):
             review.awaited_arms = [SERVED_ARM]
             return None
         # The requests that are still open may suffice.
