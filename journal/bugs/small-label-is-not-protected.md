@@ -10,8 +10,8 @@
 
 **Limit.** The panel samples 2,000 to 4,096 devices of a large fleet, so a label needs about 0.5% of it.
 
-**Regression,** found by another tester (a model). With 30 sites that each go offline for two hours a day, the holds of an hour formed a chain, and nothing was served. An uninterrupted series now holds for one hour in eight. That tester's drift was then served after 0.7 hours.
+**Regression,** found by another tester (a model). With 30 sites that each go offline for two hours a day, the holds of an hour formed a chain, and nothing was served. My first bound, one hour from a series' start, let a harmless label's outage remove the next region's hold, which that tester showed too. Small labels now share a budget of two hours, which refills at a seventh of the time without a hold.
 
-**Cost.** A small region's outage holds the served model for up to an hour. In a fleet in which some label has always just gone offline, small labels are unprotected for seven hours in eight.
+**Cost.** A small region's outage holds the served model for up to an hour. In a fleet in which some label has always just gone offline, small labels are protected for only an eighth of the time.
 
-**Tests.** `test_departure_of_one_of_50_labels_shows` and `test_consecutive_outages_of_small_labels_hold_for_an_eighth_of_the_time`.
+**Tests.** `test_departure_of_one_of_50_labels_shows` and `test_consecutive_outages_of_small_labels_hold_for_two_hours_and_then_rarely`.

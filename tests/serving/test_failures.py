@@ -212,3 +212,11 @@ def test_rise_of_lost_jobs_stays_suspicious_in_a_small_fleet():
         record_tracked_job(gate, is_lost=is_lost)
         suspicions.append(are_jobs_failing(gate))
     assert all(suspicions[-60:])
+
+
+def test_probes_of_the_served_weights_show_a_small_fleets_usual_lost_share():
+    fleet = FailingFleet("lost", 0.25, device_count=16, limit=0.4)
+    fleet._intervals[:] = 120
+    fleet._events = [(7.0 * index, index, None) for index in range(16)]
+    fleet.run_until(HOUR)
+    assert fleet.read_checkpoint().inference.mean() > fleet.limit >= fleet.get_served_mean()

@@ -87,7 +87,7 @@ def test_departure_of_one_of_50_labels_shows(is_offline, is_batched):
     assert has_group_departed(coordinator.state) or not is_offline
 
 
-def test_consecutive_outages_of_small_labels_hold_for_an_eighth_of_the_time():
+def test_consecutive_outages_of_small_labels_hold_for_two_hours_and_then_rarely():
     """Every half hour, the next of 30 sites goes offline for that long."""
     coordinator, names = MemoryCoordinator(), [f"meter-{index}" for index in range(420)]
     store_labels(coordinator, {name: (f"site={i % 30}",) for i, name in enumerate(names)})
@@ -98,4 +98,5 @@ def test_consecutive_outages_of_small_labels_hold_for_an_eighth_of_the_time():
         seconds = metadata.time_seconds - 600
         record_contacts(coordinator, {names[i]: seconds + 600 * i / 420 for i in online})
         holds.append(bool(list_awaited_labels(coordinator.state)))
-    assert holds == [False] * 3 + [True] * 6 + [False] * 42
+    assert holds[:15] == [False] * 3 + [True] * 12
+    assert 1 <= sum(holds[15:]) <= 6

@@ -33,7 +33,8 @@ _MISSED_COUNT = 4  # Expected contacts of a group. Chance explains none with a p
 # A fleet can have 1,000 labels, and each is a chance for a false alarm. Rarer ones do not count
 # among a trial's requests.
 _MIN_LABEL_COUNT, _MIN_LABEL_SHARE = 12, 0.05
-_LABEL_HOLD_PERIOD_RATIO = 8  # A series of small labels holds for one part in so many of the time.
+# Small labels hold for this multiple of one departure's time. Repaying takes the second of it.
+_LABEL_DEBT_RATIO, _LABEL_REPAYMENT_RATIO = 2.0, 7.0
 _PANEL_CONTACT_COUNT = 2048  # They must reach back beyond the time that the census needs.
 _MAX_PRESENCE_RATIO = 0.5  # Of `report_timeout_seconds`: the longest wait for contacts.
 
@@ -150,17 +151,17 @@ def list_awaited_labels(state: LedgerState) -> list[str]:
 
     Among many labels, one can always have just gone offline.
     """
-    gate, names = state.metadata.serving, list_departed_labels(state)
-    max_seconds = get_departure_seconds(state.settings.validation)
-    start_seconds = gate.label_hold_seconds
-    age_seconds = 0.0 if start_seconds is None else state.time_seconds - start_seconds
-    if names and max_seconds <= age_seconds < _LABEL_HOLD_PERIOD_RATIO * max_seconds:
+    hold, names = state.metadata.serving.label_hold, list_departed_labels(state)
+    if not (names or hold.is_active):
         return []
-    if not names:
-        gate.label_hold_seconds = None
-    elif start_seconds is None or age_seconds >= max_seconds:
-        gate.label_hold_seconds = state.time_seconds
-    return names
+    max_seconds = get_departure_seconds(state.settings.validation)
+    elapsed_seconds = max(0.0, state.time_seconds - hold.time_seconds)
+    held_seconds = min(elapsed_seconds, max_seconds) * hold.is_active
+    repaid_seconds = (elapsed_seconds - held_seconds) / _LABEL_REPAYMENT_RATIO
+    hold.debt_seconds = max(0.0, hold.debt_seconds + held_seconds - repaid_seconds)
+    hold.time_seconds = state.time_seconds
+    hold.is_active = bool(names) and hold.debt_seconds < _LABEL_DEBT_RATIO * max_seconds
+    return names if hold.is_active else []
 
 
 def list_departed_labels(state: LedgerState) -> list[str]:

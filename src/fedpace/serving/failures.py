@@ -204,12 +204,12 @@ def can_count_refusal(gate: ServingGate) -> bool:
     return history is None or history.jobs[0] < _MAX_REFUSAL_COUNT
 
 
-def are_jobs_failing(gate: ServingGate) -> bool:
+def are_jobs_failing(gate: ServingGate, ignored_kind: FailureKind | None = None) -> bool:
     """Return whether the next candidate may fail on more devices than the served weights do."""
     return any(
         _is_suspect(kind, history, FailureCount(*history.served))
         for kind, history in gate.failures.items()
-        if kind != FailureKind.NON_FINITE_REPORT
+        if kind not in (FailureKind.NON_FINITE_REPORT, ignored_kind)
     )
 
 

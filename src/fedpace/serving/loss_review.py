@@ -24,7 +24,14 @@ from fedpace.serving.loss_level import (
     record_losses,
 )
 from fedpace.serving.review import get_departure_seconds
-from fedpace.serving.state import Candidate, Comparison, LossLevel, QueuedCandidate, ServingGate
+from fedpace.serving.state import (
+    Candidate,
+    Comparison,
+    FailureKind,
+    LossLevel,
+    QueuedCandidate,
+    ServingGate,
+)
 
 # A candidate waits for this many losses on later versions. The census gets that time too.
 _LATER_LOSS_COUNT = 32
@@ -111,6 +118,7 @@ def review_losses(state: LedgerState, *, has_lagging_statistics: bool) -> None:
     if (
         covered_count
         and is_permitted
+        and not are_jobs_failing(gate)  # The level omits those jobs.
         and _are_later_losses_low(gate.loss_level, gate.queue[0])
         and not has_group_departed(state, gate.queue[0].candidate.version)
     ):
@@ -154,7 +162,8 @@ def _can_use_losses(metadata: Metadata) -> bool:
         and requests.has_default_policy(metadata)
         and requests.select_evidence(metadata) == Evidence.PROBES
         and not requests.needs_confirmation(metadata)
-        and not are_jobs_failing(metadata.serving)  # The level omits those jobs.
+        # A suspicion of lost jobs is often brief, so it keeps the queue.
+        and not are_jobs_failing(metadata.serving, ignored_kind=FailureKind.LOST_PROBE)
     )
 
 

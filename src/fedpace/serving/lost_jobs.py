@@ -14,7 +14,7 @@ from fedpace.serving import failures
 from fedpace.serving.broken_devices import is_refused_on_any_weights
 from fedpace.serving.census import panel
 from fedpace.serving.census.state import Trait
-from fedpace.serving.state import ServingGate, get_probe_key
+from fedpace.serving.state import FailureKind, ServingGate, get_probe_key
 
 _MAX_JOB_COUNT, _JOBS_PER_VERSION = 256, 16
 # A job is lost after this multiple of this quantile of the fleet's delays.
@@ -43,6 +43,13 @@ def should_track_job(state: LedgerState, record: JobRecord) -> bool:
     return entry is not None and entry.probe is None and entry.version > gate.diverged_version
 
 
+def track_job(gate: ServingGate, record: JobRecord, *, is_served: bool) -> None:
+    """A probe of the served weights counts for the usual share, with the same timeout."""
+    if len(gate.tracked_jobs) < _MAX_JOB_COUNT:
+        job = record.time_seconds, record.base_version, is_served
+        gate.tracked_jobs.setdefault(record.device_id, job)
+
+
 def review_jobs(state: LedgerState, update_count: int, *, can_probe: bool) -> None:
     """Count the jobs whose timeout has passed, after a version with `update_count` updates.
 
@@ -54,11 +61,14 @@ def review_jobs(state: LedgerState, update_count: int, *, can_probe: bool) -> No
         return
     min_seconds = _MIN_TIMEOUT_RATIO * state.settings.validation.report_timeout_seconds
     timeout_seconds = max(_TIMEOUT_RATIO * _compute_long_delay(state), min_seconds)
-    for device_id, (start_seconds, version) in list(gate.tracked_jobs.items()):
+    for device_id, (start_seconds, version, is_served) in list(gate.tracked_jobs.items()):
         if state.time_seconds - start_seconds > timeout_seconds:
             device = state.find_device(device_id)
             is_lost = device is None or device.history.base_version < version
-            failures.record_tracked_job(gate, is_lost=is_lost)
+            if is_served:
+                failures.record_jobs(gate, FailureKind.LOST_PROBE, failures.count_true([is_lost]))
+            else:
+                failures.record_tracked_job(gate, is_lost=is_lost)
             del gate.tracked_jobs[device_id]
     count = min(_MAX_JOB_COUNT - len(gate.tracked_jobs), _JOBS_PER_VERSION)
     gate.tracked_share = min(count / max(update_count, 1), 1.0)

@@ -38,6 +38,7 @@ from fedpace.serving.loss_level import record_norms
 from fedpace.serving.state import (
     INITIAL_STRICTNESS,
     MAX_STRICTNESS,
+    SERVED_ARM,
     Candidate,
     Comparison,
     FailureKind,
@@ -191,8 +192,10 @@ def apply_job(state: LedgerState, record: JobRecord) -> bool:
         trial.invitations[get_probe_key(record.base_version, record.device_id)] = invitation
         trial.arm_counts[probe.arm] += 1
         budget.charge_updates(gate, 0, 1)
+        if probe.arm == SERVED_ARM and gate.tracked_share:
+            lost_jobs.track_job(gate, record, is_served=True)
     elif lost_jobs.should_track_job(state, record):
-        gate.tracked_jobs[record.device_id] = record.time_seconds, record.base_version
+        lost_jobs.track_job(gate, record, is_served=False)
     return True
 
 

@@ -235,6 +235,14 @@ class FailureStreak(StoredState, array_like=True):
     is_refused: bool = False  # The last of those probes was refused, and did not only lack a loss.
 
 
+class LabelHold(StoredState):
+    """How long departed labels have recently withheld candidates, as of `time_seconds`."""
+
+    time_seconds: float = 0.0
+    debt_seconds: float = 0.0
+    is_active: bool = False
+
+
 class ClaimedGain(NamedTuple):
     served_loss: float
     candidate_loss: float
@@ -295,10 +303,11 @@ class ServingGate(GateBase):
     failures: dict[FailureKind, FailureHistory] = {}
     failure_streaks: dict[int, FailureStreak] = {}  # By the first half of the device's key.
     has_random_failures: bool = False  # An ordinary update has ended a streak.
-    # For `lost_jobs.py`: the start and the version by device_id, and the share of jobs to sample.
-    tracked_jobs: dict[str, tuple[float, int]] = {}
+    # For `lost_jobs.py`: by device_id, a job's start, its version and whether it has the served
+    # weights; and the share of the ordinary jobs to sample.
+    tracked_jobs: dict[str, tuple[float, int, bool]] = {}
     tracked_share: float = 0.0
-    label_hold_seconds: float | None = None  # Since when departed labels have withheld candidates.
+    label_hold: LabelHold = msgspec.field(default_factory=LabelHold)
     loss_level: LossLevel = msgspec.field(default_factory=LossLevel)
     median_ratio: float = 1.0  # The rise of the median device's loss that acceptances have caused.
     groups: dict[str, GroupHistory] = {}
