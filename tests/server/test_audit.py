@@ -106,11 +106,11 @@ def test_change_whose_response_was_lost_has_one_entry_and_one_event(start_cluste
     cluster = start_cluster(settings=FAST_SETTINGS)
     commit_record, repeated = AdminClient.commit_record, set()
 
-    async def commit_twice(client, record):
+    async def commit_twice(client, record, **options):
         if type(record) not in repeated:
             repeated.add(type(record))
-            await commit_record(client, record)
-        return await commit_record(client, record)
+            await commit_record(client, record, **options)
+        return await commit_record(client, record, **options)
 
     monkeypatch.setattr(AdminClient, "commit_record", commit_twice)
     for labels in [("region=north",), ("region=south",)]:
