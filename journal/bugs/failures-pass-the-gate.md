@@ -14,6 +14,6 @@ The reported losses could also serve such a candidate between trials, since thei
 
 A tester's reading showed that a reported divergence could count for the probe that the same check-in started. It now counts only for an earlier job.
 
-**Still open.** A device that neither uploads nor reports `diverged` looks like an ordinary lost job in a short trial. If a quarter of 300 devices did that, 5 of 6 runs served the candidate, until [lost ordinary jobs counted](silent-failures-pass-the-probes.md). A release's stage still tests only the sign of its surplus.
+**Still open.** A device that neither uploads nor reports `diverged` looks like an ordinary lost job in a short trial. If a quarter of 300 devices did that, 5 of 6 runs served the candidate, until [lost ordinary jobs counted](silent-failures-pass-the-probes.md).
 
 **Tests.** `tests/serving/test_failures.py`, with an expected failure for the silent devices, and the three former expected failures in `test_probes.py`, `test_concentrated_losses.py` and `test_decisions.py`.

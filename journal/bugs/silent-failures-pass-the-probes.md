@@ -1,6 +1,6 @@
 # Probes served a candidate on which a quarter of the fleet failed silently
 
-**Found by** an independent tester (a model), checking [the test of failures](failures-pass-the-gate.md). **Fixed for a quarter, reduced for a tenth.**
+**Found by** an independent tester (a model), checking [the test of failures](failures-pass-the-gate.md). **Much reduced for a quarter; open for a tenth.**
 
 **How it showed.** On the trained weights, a quarter of the devices neither uploaded nor reported `diverged`. The gate served those weights in 5 of 6 runs.
 
@@ -11,8 +11,9 @@
 | Silent devices, with `FailingFleet` | Runs of 12 that served the weights |
 |---|---|
 | A quarter of 300 | 0 |
-| The same with 5% of random lost jobs; from the first step; near the optimum; of 60 devices | 0 each |
-| A tenth of 300 | **3** |
+| The same with 5% of random lost jobs; near the optimum; of 60 devices; of 16 | 0 each |
+| The same from the first step | 0, but an earlier seed **does** |
+| A tenth of 300 | **5** |
 
 **Failed attempts.**
 
@@ -20,10 +21,12 @@
 - Adopting a new usual share only after a decided trial left a fleet suspect for an hour, once it lost a fifth of its jobs on any weights.
 - A first trial also compared the ordinary jobs with the served arm, for weights that fail from the first step. Jobs that a gateway or an outage holds count as lost, so two healthy fleets then waited for hours, and failed their tests. Allowing for the served arm's late probes either kept that wait or lost the effect, so the rule was removed.
 - A rise of 2.3 standard errors, of any size, was often suspicious in a fleet that loses 2% of its jobs. It now takes 2.5, and 7.5% of the jobs.
+- With 16 devices as real processes, a tester (a model) saw 6 of 9 runs serve the weights. Once the rise left the latest 32 jobs, it counted as usual. Keeping the jobs before it as the reference left 3 of 6. The served weights' probes now count for that reference too.
+- Every brief false suspicion emptied the queue of candidates that the losses serve, and changed a healthy fleet's final loss from 1.017 to 1.051 times FedBuff's. It now only pauses that queue.
 - Rejected by argument: a timeout from each device's own delay. Upload delays vary per job, so the share would rise as devices become known.
 
 **Limit.** The evidence takes two of the slow devices' round trips, and about 50 jobs. A slow growth of the share is not suspicious.
 
-**Cost.** At most 256 records per 30 s, which no check-in waits for. Healthy fleets reached their target after 16 to 22 minutes, with 5% of lost jobs after 18 to 30, and with 20% after 20 to 38. One that began to lose 20% during training took 55.
+**Cost.** At most 256 records per 30 s, which no check-in waits for. Healthy fleets reached their target after 18 to 24 minutes, with 5% of lost jobs after 16 to 28, and with 20% after 24 to 40. One that began to lose 20% during training took 55.
 
-**Tests.** `test_probes_withhold_weights_that_fail_on_a_minority`, with an expected failure for a tenth.
+**Tests.** `test_probes_withhold_weights_that_fail_on_a_minority`, with expected failures for a tenth and for a quarter that fails from the first step.

@@ -1,6 +1,6 @@
 # Trials accepted worse candidates on too few reports
 
-**Found by** a reviewer (a model), in an audit of the known issues. **Much reduced; open without reported losses.**
+**Found by** a reviewer (a model), in an audit of the known issues. **Open only for a hundredth of the fleet, or about ten devices.**
 
 **Symptom.** If a few devices hold most of the loss and get worse while the others gain, a small sample lacks them, and shows a significant gain.
 
@@ -42,4 +42,27 @@ The runs of probes have four synthetic trials after a series of gains, and were 
 
 Where slopes decide on a heavy tail, a trial took 2 to 11 times the probes in the synthetic runs.
 
-**Test.** `test_first_trial_awaits_the_devices_that_hold_the_loss`, `test_gains_of_tiny_losses_do_not_serve_a_rise_of_the_mean` and `test_slopes_await_the_twentieth_of_the_fleet_that_holds_the_loss`. The first and last have expected failures, as has `test_diverging_jobs_of_five_devices_are_withheld_with_every_seed`, which a median had hidden.
+**Test.** `test_first_trial_awaits_the_devices_that_hold_the_loss`, `test_gains_of_tiny_losses_do_not_serve_a_rise_of_the_mean` and `test_slopes_await_the_twentieth_of_the_fleet_that_holds_the_loss`. The first has an expected failure.
+
+## The remaining causes
+
+[The results](../served-model-limits.md) are on new seeds. The counts here are of the design runs.
+
+| Cause | Fix | Harmful runs, before and after |
+|---|---|---|
+| Only confirmed slopes awaited the tail. Losses accepted on two other paths, and the test for a heavy tail ignored the top 3% | Above a concentration of 2.5, every path awaits up to 768 probes, and the bound is 2.8 standard errors. A gain of 30% of the mean loss is exempt from the new conditions | One in 50: 40 to 2 of 80 |
+| Simpson's rule gives the outer arms a sixth of the weight | Equal weights must rule out harm too | With the above, Pareto and local Adam: 18 to 2 of 80 |
+| Without losses, nothing showed the tail | The ordinary updates' squared norms do | One in 20: 40 to 0 of 80 |
+| A first validation of 188 reports lacked the tail, as did trials of 20 after large gains | A gain under 30% needs a quarter of the limit in all, and a larger gain lowers that sum | One in 50, after large gains: 7 of 80 to 0 of 40 |
+| A sample without the large rises also has too low an error | The degrees of freedom are the holders'. After a refusal, or without the known tail, the earlier variance applies | Log-normal, 500 devices: 4 to 0 of 40 |
+
+With the norms, gains were at first served in only 2 of 20 runs, because a large sample always has the suspect cluster. A cluster is now valid if nine tenths of the others gain about the same share of their squared norm, which restored 20 of 20. Diverging jobs of five devices now peak at 1.00 on all 12 seeds.
+
+**Failed attempts.**
+
+- 448 reports for every fleet, with a sum that every gain lowers, delayed fleets without any tail, and failed seven tests.
+- A wider bound for skewed slopes of equal losses only went from 16 to 13 of 80 runs, and was dropped. There, a tenth of the fleet doubles its loss, and a trial has 30 probes.
+
+**Cost.** A large fleet's first validation of a small gain takes 512 reports instead of 256. With a heavy tail and no losses, a gain took 270 to 1,100 probes instead of 70 to 130. With 500 validators and ten holders, 5 of 10 runs served a gain of 15% within six trials; with eight trials, all had before.
+
+**Tests.** `test_losses_await_the_fiftieth_of_the_fleet_that_holds_the_loss`, `test_small_trials_of_large_gains_do_not_rule_out_a_tail`, and three former expected failures.

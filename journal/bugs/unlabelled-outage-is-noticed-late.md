@@ -37,7 +37,7 @@
 | `forecaster`, 1,000, 5%, minute 36, validation | 1.000 | 1.000, but a loss of 0.0215 instead of 0.0156 |
 | `forecaster`, 1,200, 12%, minute 60, probes | 1.000 | 1.000 |
 
-**What remains.** On `recurrent`, the census took 32 minutes to notice the outage, presumably because one update per device does not separate the region. `test_unlabelled_region_with_indistinct_updates_is_not_forgotten` is expected to fail. So is `test_region_of_five_devices_is_absent`: 5 of 15 devices were suspected only briefly, in three of eight synthetic fleets.
+**What remains,** with [further attempts](../served-model-limits.md). On `recurrent`, the census took 32 minutes to notice the outage, presumably because one update per device does not separate the region. `test_unlabelled_region_with_indistinct_updates_is_not_forgotten` is expected to fail. So is `test_region_of_five_devices_is_absent`: 5 of 15 devices were suspected only briefly, in three of eight synthetic fleets.
 
 **Cost.** An acceptance takes about four minutes longer in a large fleet. Until a region with gaps of two hours has made its second contact, it looks absent, and held the model for half of its first three hours in a synthetic fleet. The ledger gets 9 bytes for each logged check-in.
 

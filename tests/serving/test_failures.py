@@ -220,3 +220,20 @@ def test_probes_of_the_served_weights_show_a_small_fleets_usual_lost_share():
     fleet._events = [(7.0 * index, index, None) for index in range(16)]
     fleet.run_until(HOUR)
     assert fleet.read_checkpoint().inference.mean() > fleet.limit >= fleet.get_served_mean()
+
+
+@_ADDED_SHARE
+def test_tolerated_surpluses_of_refused_probes_do_not_add_up():
+    """The optimum drifts from 0 to 1, and weights of the mean w fail on w / 5 of the fleet."""
+    fleet = FailingFleet("refused", 0.0, random_share=0.02, seed=3)
+    train_model = fleet._train
+
+    def train_drifting_model(index, weights):
+        update, loss = train_model(index, weights)
+        update = update + 0.1 * (fleet.now_seconds / (4 * HOUR) - 1)
+        has_failed = index < 300 * 0.2 * weights.mean() or math.isnan(loss)
+        return update, math.nan if has_failed else float(np.mean((10 * update) ** 2))
+
+    fleet._train = train_drifting_model
+    fleet.run_until(4 * HOUR)
+    assert 0.2 * fleet.get_served_mean() <= 0.05
