@@ -140,7 +140,7 @@ def deflate_step(rank: float) -> None:
         movement = compute_movement(preconditioner, views, *arguments)
         if not bases:
             return movement
-        change = movement - compute_movement(preconditioner, views, *arguments[:-1], 0.0)
+        change = movement - compute_movement(preconditioner, views, *arguments[:-2], 0.0, 5)
         return movement - (bases[0] @ change) @ bases[1]
 
     ScaleTask.train_columns, optimizer.compute_movement = train_columns, compute_deflated_movement

@@ -6,6 +6,7 @@ from typing import Any
 import numpy as np
 from numpy.typing import ArrayLike
 
+from fedpace.ledger.records import FORMAT_VERSION
 from fedpace.model.arithmetic import sum_rows
 from fedpace.model.schema import Shape
 from fedpace.policy.interface import PolicySpec, StepContext, StepResult, UpdateBatch
@@ -40,6 +41,7 @@ class PolicyDriver:
             self.parameters,
             served_weights=self.served,
             inference_parameters=self.served,
+            format_version=FORMAT_VERSION,
         )
 
     def apply_updates(

@@ -202,6 +202,7 @@ def plan_step(selection: Selection, parent: Checkpoint) -> StepPlan:
         stale_count=selection.stale_count,
         served_weights=_flatten_served_weights(selection, parent),
         served_change_version=get_served_change_version(selection, parent),
+        format_version=selection.format_version,
         has_hook=bool(settings.evaluation.hook),
         statistics=parent.training[schema.get_mask("statistic", "variance")],
     )

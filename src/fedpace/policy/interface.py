@@ -116,6 +116,7 @@ class StepContext:
     # The current version at the last change of the served weights, by the gate or an operator. At
     # a start or a rollback it is -1 if `parameters` are served, else `version`. None: format 4.
     served_change_version: int | None = None
+    format_version: int = 5  # The ledger's. Earlier steps must replay as they were computed.
 
 
 @dataclass(frozen=True)

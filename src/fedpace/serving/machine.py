@@ -231,6 +231,8 @@ def apply_request(state: LedgerState, record: ValidationRequestRecord) -> bool:
     if trial is None or not requests.needs_validator(state, trial, device_id, cohort, now_seconds):
         return True
     invitation = _create_invitation(state, device_id, record.time_seconds)
+    if not is_format_4(metadata):
+        invitation.usual_delay_seconds = requests.get_usual_delay(state, device_id)
     invitation.is_for_cohort = not requests.is_sampled(state, trial, device_id, now_seconds)
     if name := groups.get_cohort_group(gate, cohort):
         invitation.cohort_group = name

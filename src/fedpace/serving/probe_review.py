@@ -66,6 +66,7 @@ from fedpace.serving.state import (
     SERVED_ARM,
     FailureKind,
 )
+from fedpace.serving.strata import center_strata, is_cost_acceptable, is_gain_unopposed
 
 # Unpaired losses are noisy, so a false gain among them can hide a large regression. The second
 # value applies to the losses without a limit on large ones.
@@ -152,12 +153,14 @@ class ProbeReviewer(Reviewer):
 
     def _judge_sample(self) -> DecisionReason | None:
         """The estimates omit failed probes, which are harm if the candidate has more of them."""
+        self._center_strata()
         reason, review = self._judge_estimates(), self._review
         if self._is_format_4:
             return reason
         review.failures = self._compare_failures()
         if reason != DecisionReason.ACCEPTED:
             return reason
+        review.typical_scale = _estimate_loss_scale(self._sample.responses)
         tests = review.failures.values()
         if any(test.is_worse for test in tests):
             return DecisionReason.WORSE
@@ -174,6 +177,14 @@ class ProbeReviewer(Reviewer):
         if not self._sample.is_settled and not self._are_requests_overdue():
             return None
         return None if self._request_more(_FAILURE_GROWTH_RATIO) else DecisionReason.NOT_BETTER
+
+    def _center_strata(self) -> None:
+        if self._is_format_4 or self._sample.long_gap_count is None:
+            return
+        strata = center_strata(split_arms(self._sample.responses))
+        if strata is not None and is_cost_acceptable(self._gate, strata):
+            self._sample = self._sample._replace(responses=strata.responses)
+            self._review.fast_cost = strata.cost
 
     def _compare_failures(self) -> dict[FailureKind, FailureTest]:
         items = self._trial.invitations.values()
@@ -226,6 +237,8 @@ class ProbeReviewer(Reviewer):
             slopes, _estimate_loss_scale(self._sample.responses)
         ):
             return DecisionReason.ACCEPTED
+        if loss is None and self._is_gain_unopposed(arms):
+            return DecisionReason.ACCEPTED
         has_mean_gain = slopes.mean.get_upper_bound(self._normal_value) < 0
         changes = (loss.limited, loss.unlimited) if loss else ()
         if loss is not None and (
@@ -251,6 +264,12 @@ class ProbeReviewer(Reviewer):
         return self._await_gain(
             slopes.typical if has_mean_gain else slopes.mean, self._normal_value
         )
+
+    def _is_gain_unopposed(self, arms: list[list[Response]]) -> bool:
+        if self._is_format_4 or not (squares := self._gate.recent_square_norms):
+            return False
+        fleet_loss = _SQUARE_NORM_RATIO * math.fsum(squares) / len(squares)
+        return is_gain_unopposed(arms, LARGE_GAIN_RATIO * fleet_loss)
 
     def _has_training_loss_risen(self, served_arm: list[Response]) -> bool:
         level, losses = self._gate.loss_level, [item.value for item in list_losses(served_arm)]

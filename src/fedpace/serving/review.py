@@ -76,6 +76,8 @@ class Review:
     slope: Mean | None = None
     slope_scale: float | None = None
     has_slope_gain: bool = False
+    fast_cost: float | None = None  # `Strata.cost`, if the slopes were centered.
+    typical_scale: float = 0.0  # The typical device's loss, in the units of the slopes.
     has_gradients: bool = False
     is_promising: bool = False  # Every estimate shows a gain, if not a significant one.
     pooled_loss: Mean | None = None

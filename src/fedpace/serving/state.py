@@ -288,6 +288,7 @@ class ServingGate(GateBase):
     slope_scale: float | None = None
     # Whether the updates' norms have fallen with a large gain, as gradients do and signs do not.
     has_gradients: bool = False
+    repayable_slope: float = 0.0  # What fast devices may still pay for a gain; see `strata.py`.
     # The `Mean` relative change of the probes' losses, over the trials against the served weights.
     pooled_loss: tuple[float, float, float] | None = None
     loss_excess: float = 0.0  # By which share the served loss may exceed the best earlier one.

@@ -15,7 +15,7 @@ from fedpace.ledger.settings import ValidationSettings
 from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.rollout import channels
 from fedpace.rollout.state import Regressions
-from fedpace.serving import budget, departures, failures, groups, loss_review, requests
+from fedpace.serving import budget, departures, failures, groups, loss_review, requests, strata
 from fedpace.serving.constant_reports import expire_constants, record_constants
 from fedpace.serving.estimates import compute_quantile
 from fedpace.serving.fleet import FleetView, describe_fleet
@@ -160,6 +160,8 @@ def review_trial_if_due(state: LedgerState, evidence: Evidence) -> None:
     elif is_gain and is_unserved and requests.needs_confirmation(metadata):
         _request_confirmation(metadata, trial, review)
         return
+    elif is_gain and review.slope is not None and not is_format_4(metadata):
+        strata.record_acceptance(gate, review.slope, review.fast_cost, review.typical_scale)
     decision = _end_trial(metadata, trial, review.reason, review)
     stable_regressions = copy_regressions(gate)
     has_result = decision.reason not in REASONS_WITHOUT_RESULT
@@ -235,7 +237,7 @@ def restart_gate(metadata: Metadata, regressions: Regressions | None = None) -> 
     gate.slope_scale, gate.pooled_loss, gate.loss_level = None, None, LossLevel()
     gate.served_time_seconds, gate.update_count = metadata.time_seconds, 0
     if regressions is None:
-        gate.has_found_harm, gate.loss_excess = False, 0.0
+        gate.has_found_harm, gate.loss_excess, gate.repayable_slope = False, 0.0, 0.0
         gate.have_validators_refused, gate.accepted_constants = False, []
         gate.failures, gate.failure_streaks, gate.has_random_failures = {}, {}, False
         for history in gate.groups.values():

@@ -33,6 +33,7 @@ from fedpace.serving.state import (
     FailureKind,
     HoldCause,
 )
+from fedpace.serving.strata import center_losses
 
 _LAST_NORMAL_VALUE = 2.0  # For the only look at all of a small fleet's validators.
 # With a heavy tail, a trial continues until its standard error is below the first share of the loss
@@ -99,6 +100,9 @@ class ValidationReviewer(Reviewer):
             return self._judge_confirmation(loss)
         if len(pairs) < self._required_count and self._lacks_main_losses(loss.estimate):
             return DecisionReason.TOO_FEW_REPORTS
+        is_heavy = max(gate.loss_concentration, loss.concentration) > HEAVY_CONCENTRATION
+        if loss.estimate.report_count == len(pairs) and not is_heavy:
+            loss = review.loss = self._center_losses() or loss
         if groups.is_significantly_worse(loss.estimate, tolerance):
             return DecisionReason.WORSE
         repaying = groups.find_repaying_groups(
@@ -113,7 +117,6 @@ class ValidationReviewer(Reviewer):
             min(self._normal_value, _LAST_NORMAL_VALUE) if is_last else self._normal_value
         )
         age_seconds = gate.get_age_seconds(self._now_seconds)
-        is_heavy = max(gate.loss_concentration, loss.concentration) > HEAVY_CONCENTRATION
         if not (is_last or is_format_4):
             required_count = self._compute_precise_count(loss, is_heavy=is_heavy)
             if len(pairs) < required_count and self._request_reports(required_count):
@@ -161,6 +164,16 @@ class ValidationReviewer(Reviewer):
             return DecisionReason.GROUP_WORSE
         is_waiting_free = self._duration_seconds < _FREE_WAIT_RATIO * age_seconds
         return self._judge_rare_groups(repaying, is_waiting_free)
+
+    def _center_losses(self) -> LossChange | None:
+        """That hides the fast devices' cost from the median, so they must be repaying."""
+        if self._is_format_4 or self._sample.long_gap_count is None:
+            return None
+        if (pairs := center_losses(self._sample.responses, self._fleet)) is None:
+            return None
+        loss = estimate_paired_losses(pairs, self._gate.mean_loss)
+        repaying = groups.find_repaying_groups(self._gate, self._review.groups, loss.estimate)
+        return loss if repaying else None
 
     def _compute_precise_count(self, loss: LossChange, *, is_heavy: bool) -> float:
         """Return the report count that the changes' variance requires, and note that variance.

@@ -1,7 +1,5 @@
 """Cases in which the default policy still breaks M2, M3 or M4."""
 
-import functools
-
 import numpy as np
 import pytest
 
@@ -12,7 +10,7 @@ from fedpace.simulation.tasks.interface import LocalUpdate, TrainingJob
 from fedpace.simulation.virtual.engine import run_simulation
 from tests.policy.properties.fleets import HOUR, PLAIN_FEDBUFF, create_cohort, simulate_fleet
 from tests.policy.properties.quadratic_task import QuadraticTask
-from tests.policy.properties.test_serving import DriftingTask, TwoOptimaTask, create_two_cohorts
+from tests.policy.properties.test_serving import DriftingTask, TwoOptimaTask
 from tests.policy.properties.test_unequal_losses import (
     RareGroupTask,
     compute_final_ratio,
@@ -201,23 +199,6 @@ def test_overfitting_does_not_make_a_pretrained_model_worse():
     assert losses.max() <= 1.05 * losses[0]
 
 
-@functools.cache
-def compute_slow_class_ratio():
-    """Return the loss of the slow devices' class over its loss at the fleet's optimum."""
-    task = TwoOptimaTask("validation", distance=0.3)
-    cohorts = create_two_cohorts(training_seconds=Distribution(2400, 3600))
-    result = simulate_fleet(task, 0, 6, device_count=100, cohorts=cohorts)
-    loss = result.samples[-1].inference.class_losses[1]
-    return loss / task.evaluate(task.optimum).class_losses[1]
-
-
-@pytest.mark.parametrize(
-    "max_ratio", [1.2, pytest.param(1.1, marks=expect_failure("the slow loop converges slowly"))]
-)
-def test_class_of_slow_devices_ends_near_its_loss_at_the_optimum(max_ratio):
-    assert compute_slow_class_ratio() <= max_ratio
-
-
 @pytest.mark.parametrize("seed", [1, 3])
 def test_rare_group_far_from_a_pretrained_model_is_learned_as_under_fedbuff(seed):
     task = RareGroupTask(seed, "loss", percent=8, shift=[0.2, 1.0], noise=0.05)
@@ -259,6 +240,12 @@ _WITHHOLDS_MINORITY = expect_failure("the gate cannot tell that minority from a 
 def test_zero_model_learns_from_a_minority_with_large_updates(reporting, shift):
     task = RareGroupTask(0, reporting, percent=15, shift=[0, shift], scale=0.0, noise=0.01)
     assert compute_final_ratio(task, 0, 8) <= 1.02
+
+
+def test_gain_of_a_minority_with_large_updates_is_served_without_losses():
+    task = RareGroupTask(5, "nothing", percent=15, shift=[0, 0.5], scale=0.0, noise=0.01)
+    losses = simulate_fleet(task, 5, 5, device_count=100).get_losses()
+    assert losses[-1] < 0.2 * losses[0]
 
 
 def test_gain_of_a_rare_group_is_served_at_a_cost_to_the_others():

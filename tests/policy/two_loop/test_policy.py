@@ -101,10 +101,14 @@ def run_random_versions(shapes, version_count, weight_scale=1.0, update_scale=0.
     return result
 
 
-def test_result_has_same_bits_on_every_machine():
+@pytest.mark.parametrize(
+    ("format_version", "digest"), [(4, "fda70e94c391985e"), (5, "1354cca266bd312d")]
+)
+def test_result_has_same_bits_on_every_machine(monkeypatch, format_version, digest):
+    monkeypatch.setattr("tests.policy.driver.FORMAT_VERSION", format_version)
     result = run_random_versions([(40, 30), (40,), (7,), (3, 2, 5)], 40)
     data = result.parameters.tobytes() + result.inference_parameters.tobytes()
-    assert hashlib.sha256(data).hexdigest()[:16] == "fda70e94c391985e"
+    assert hashlib.sha256(data).hexdigest()[:16] == digest
 
 
 def test_threads_do_not_change_the_bits(monkeypatch):

@@ -21,7 +21,8 @@ from fedpace.policy.two_loop.threads import map_parts
 _RADIUS = 9.0
 # Signs do not shrink near the optimum, so the radius falls with the root of a lower update count.
 _MIN_SIGN_COUNT = 100.0
-_TRANSPORT_RATIO = 2.5  # Of the fitted curvature.
+# Of the fitted curvature. With a higher one, the slow devices' data is learned late.
+_TRANSPORT_RATIO, _FORMAT_4_TRANSPORT_RATIO = 1.25, 2.5
 _PLAIN_SHARE = 0.25  # Of the updates in the recent window.
 # The radius is 0 up to this many devices, which soon overfit, and whole at twice as many.
 _MIN_DEVICE_COUNT = 8
@@ -51,6 +52,7 @@ def compute_movement(
     average: Vector,
     lead: Vector,
     learning_rate: float,
+    format_version: int,
 ) -> Vector:
     """Tensors that are not in `views` move by their recent mean update.
 
@@ -64,7 +66,8 @@ def compute_movement(
     gain, slow_gain = (curvature.compute_gain(fit, max_curvature) for fit in preconditioner.fits)
     corrections = rotate_blocks(views, loops.correction)
     full, distance = header.full, loops.recent_base - loops.slow_base
-    slow_gain *= _TRANSPORT_RATIO * full.slow_mass / full.mass
+    transport_ratio = _TRANSPORT_RATIO if format_version >= 5 else _FORMAT_4_TRANSPORT_RATIO
+    slow_gain *= transport_ratio * full.slow_mass / full.mass
     slow_gain *= max(0.0, 1 - header.recent.lag_seconds / full.lag_seconds)
     # The correction exceeds its noise if slow devices have other data than fast ones.
     noise_ratio = step.compute_noise_ratio(corrections, spectra, loops.correction_variance)

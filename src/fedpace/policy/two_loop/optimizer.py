@@ -73,7 +73,14 @@ def advance_model(
     is_updated = state.get_updated_mask() | (sums[FULL] != 0) | (sums[RECENT] != 0)
     lead = current - state.average
     target = compute_movement(
-        preconditioner, views, header, loops, state.average, lead, learning_rate
+        preconditioner,
+        views,
+        header,
+        loops,
+        state.average,
+        lead,
+        learning_rate,
+        context.format_version,
     )
     sizes = loops.compute_update_sizes(header, sums[SAMPLES])
 
