@@ -10,6 +10,7 @@ from fedpace.monitoring.rollout import summarize_rollout
 from fedpace.monitoring.rollout_tables import _describe_plan
 from fedpace.rollout import counts
 from fedpace.rollout.membership import compute_position
+from fedpace.serving.state import FailureHistory, FailureKind
 from tests.support.core import MemoryCoordinator
 from tests.support.rollout import change_channels, change_settings, publish_update, store_labels
 from tests.support.stages import (
@@ -98,6 +99,13 @@ def test_stage_tells_random_failures_from_a_surplus(served_failures, is_failed, 
     coordinator = start_release()
     collect_losses(coordinator, get_losses)
     assert apply_due_record(coordinator, STAGE_SECONDS) == expected_action
+
+
+def test_failures_of_a_later_candidate_do_not_count_against_a_release():
+    coordinator = start_release()
+    coordinator.state.gate.failures[FailureKind.NON_FINITE_REPORT] = FailureHistory(ratio=100.0)
+    assert len(collect_reports(coordinator, lambda _: 0.5)) == 32
+    assert apply_due_record(coordinator, STAGE_SECONDS) == "promote"
 
 
 def test_late_reports_reopen_a_stage_that_has_passed():

@@ -26,7 +26,10 @@ def estimate_change(trial: StageTrial, tolerance: float, gate: ServingGate) -> S
     pairs = [LossPair(1.0, *item) for item in trial.losses.values() if _is_usable(*item)]
     if not pairs:
         return None
-    report_count, test = len(pairs), compare_report_failures(gate, trial.losses.values())
+    report_count, test = (
+        len(pairs),
+        compare_report_failures(gate, trial.losses.values(), is_stage=True),
+    )
     is_clear = test.is_worse or test.is_unexplained
     if not is_clear:
         pairs = [pair for pair in pairs if pair.candidate < MAX_LOSS] or pairs

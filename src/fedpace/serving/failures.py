@@ -10,6 +10,8 @@ import math
 from collections.abc import Iterable
 from typing import NamedTuple
 
+from msgspec.structs import replace
+
 from fedpace.serving.estimates import MAX_LOSS
 from fedpace.serving.state import (
     INITIAL_LOST_SHARE,
@@ -132,9 +134,15 @@ def compare_failures(
 
 
 def compare_report_failures(
-    gate: ServingGate, losses: Iterable[tuple[float | None, float | None]]
+    gate: ServingGate,
+    losses: Iterable[tuple[float | None, float | None]],
+    *,
+    is_stage: bool = False,
 ) -> FailureTest:
     """`losses` are the served and the candidate loss of each validation report."""
+    if is_stage and (history := gate.failures.get(FailureKind.NON_FINITE_REPORT)):
+        # The ratio is evidence about the gate's later candidates, and not about the release.
+        gate = replace(gate, failures={FailureKind.NON_FINITE_REPORT: replace(history, ratio=1.0)})
     flags = [(served == MAX_LOSS, candidate == MAX_LOSS) for served, candidate in losses]
     served, candidate = (
         count_true(pair[index] for pair in flags if not all(pair)) for index in (0, 1)
