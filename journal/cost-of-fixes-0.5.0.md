@@ -25,3 +25,7 @@ The same method and machine size, on uncapped links. The burst is `python -m ben
 | The same | b9556f8f | 7.1, 5.6, 5.2, 5.2, 4.7, 5.4 | 6.3, 5.6, 5.4, 5.5, 5.8, 5.4 |
 
 The rates did not change. The burst's median is 3 and 6% longer, within the earlier release's range in both series, so "no slower" is not shown.
+
+## With the tracking of lost jobs
+
+The same method, with ac5e3852. Three nodes ran 3,057, 2,864 and 3,227 cycles/s, against 0.4.0's 3,004, 3,185 and 3,099. The embedded node's rate was cut from the output; it acknowledged 25,822, 26,659 and 25,623 updates per run, against 22,779, 26,620 and 25,406. No run lost an update, and the medians lie within 0.4.0's ranges.
