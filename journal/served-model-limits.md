@@ -60,3 +60,7 @@ A gain of 10% was served in at least 18 of 20 runs of each cell, after 65 to 920
 | One in 100 has 150 times* | **2** | 1 | **12** |
 
 A gain of 15% was served in 9 or 10 of 10 runs with 3,000 devices, and in 7 to 9 with 500. The last cell has only about five devices that hold the loss.
+
+## The testers' scripts
+
+All 53 scripts of the served model's earlier bugs passed, in one run each or two, on builds that lacked the last one or two small changes of the gate.
