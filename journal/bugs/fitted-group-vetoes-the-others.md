@@ -16,13 +16,13 @@ By argument, a faulty cohort can thus cost the others a quarter of their logarit
 - *A validation's small sample gave the slow 30% about 20% of the weight.* Near the optimum, that reverses the sign.
 - *The policy's transport* of the slow correction was 2.5 times the fitted curvature, which slows that loop.
 
-**Second fix** (format 5). `serving/strata.py` splits a sample by delay or gap, and if that explains the evidence, shifts both groups to the fleet's mean. The existing tests then run unchanged, so a faulty minority within a group still shows. The slow group's share is a lower bound, from the census where it has one. With probes, the slow group's updates must be 1.55 to 10 times the others' and shrink toward the candidate, and the fast group pays at most a quarter of the gain, or of its own earlier gains. The transport's ratio is 1.25.
+**Second fix** (format 5). `serving/strata.py` splits a sample by delay or gap, and if that explains the evidence, shifts both groups to the fleet's mean. The existing tests then run unchanged, so a faulty minority within a group still shows. The slow group's share is a lower bound, from the census where it has one. With probes, most devices must report losses, the slow group's updates must be 1.55 to 10 times the others' and shrink toward the candidate, and the fast group pays at most a quarter of the gain, or of its own earlier gains. The transport's ratio is 1.25.
 
 | The class's loss over that at the optimum; 100 devices, four seeds | Hour 6, before | Hour 6 | Hour 8 | Hour 12 |
 |---|---|---|---|---|
 | Validation | 1.17 to 1.19 | 1.09 to 1.11 | 1.02 to 1.07 | 1.02 to 1.06 |
 | Reported losses | 1.17 to 1.37 | 1.06 to 1.28 | 1.07 to 1.25 | 1.02 to 1.07 |
-| Nothing | 1.39 to 1.66 | 1.16 to 1.66 | 1.06 to 1.24 | 1.05 to 1.09 |
+| Nothing, in the withdrawn form below | 1.39 to 1.66 | 1.16 to 1.66 | 1.06 to 1.24 | 1.05 to 1.09 |
 
 That task and those seeds were used for the fix, and these runs had a ratio of 1.3. A trial of probes takes 80 minutes there.
 
@@ -40,7 +40,9 @@ With 1.3, one seed of `test_fleet_of_slow_devices_follows_continuous_drift` meas
 
 A ratio that falls with the age failed because the measured lag grows with the age for hours. Falling only after six lags changed nothing in six hours. With the old gate, a lower ratio often served a worse result, up to 1.38.
 
-**Cost.** The score falls by 8%. Faults on exactly the slow devices, without losses, gave these peaks over the earlier minimum, on four seeds:
+**Cost.** The score falls by 8%.
+
+**Withdrawn: the same without losses** (4d30ea8f). Faults on exactly the slow devices, without losses, gave these peaks over the earlier minimum, on four seeds:
 
 | Fault | Without the strata | With them |
 |---|---|---|
@@ -50,6 +52,6 @@ A ratio that falls with the age failed because the measured lag grows with the a
 | A weight decay twice as large | 1.00 | **1.32 to 1.52** |
 | That with reported losses | 1.00 to 1.09 | The same |
 
-A steady error is a shifted optimum, so no rule can serve the valid class and refuse it. I chose the class, which is the commoner case, as the gate does for [wrong data](minority-with-wrong-data.md). To refuse both, `is_cost_acceptable` would return False without losses.
+A steady error is a shifted optimum, so no rule can serve the valid class and refuse it. `test_no_model_suits_both_a_slow_class_and_a_steady_error_of_the_slow_devices` shows that. I first chose the class as the commoner case, but a worse served model is the greater harm, so the gate refuses both. That class is an expected failure.
 
-**Tests.** `tests/policy/properties/test_slow_class.py`. Its limit of 1.1 now applies at hour 8 instead of 6, where it is missed about every other time.
+**Tests.** `tests/policy/properties/test_slow_class.py`. With validation, its limit of 1.1 now applies at hour 8 instead of 6, where it is missed about every other time.

@@ -134,19 +134,26 @@ _HEAVY_TAIL = pytest.mark.xfail(
 )
 
 
-@pytest.mark.parametrize(
-    "has_heavy_tail",
-    [pytest.param(False, id="light_tail"), pytest.param(True, id="heavy_tail", marks=_HEAVY_TAIL)],
-)
-def test_gain_of_25_percent_is_served_within_36_versions(has_heavy_tail):
-    """The versions are five minutes apart. With a heavy tail, several seeds serve none."""
+def assert_gain_is_served(has_heavy_tail, seed, version_count):
+    """The versions are five minutes apart."""
+    driver = RareErrorDriver(has_heavy_tail, seed)
+    driver.run_trial(600)
+    while driver.metadata.inference_version == 1 and driver.metadata.version <= version_count:
+        driver.run_fleet(301, check_in_seconds=1, version_seconds=300)
+    reasons = {item.reason for item in driver.gate.decisions}
+    # `pytest.fail` raises no AssertionError, so the xfail mark does not cover other causes.
+    if driver.served_versions[:2] != [0, 1] or not reasons <= {"accepted", "not_better"}:
+        pytest.fail(f"seed={seed}: served_versions={driver.served_versions}, reasons={reasons}")
+    assert driver.metadata.inference_version > 1, f"seed={seed} still serves version 1"
+
+
+def test_gain_of_25_percent_is_served_within_36_versions():
     for seed in range(12):
-        driver = RareErrorDriver(has_heavy_tail, seed)
-        driver.run_trial(600)
-        while driver.metadata.inference_version == 1 and driver.metadata.version <= 36:
-            driver.run_fleet(301, check_in_seconds=1, version_seconds=300)
-        reasons = {item.reason for item in driver.gate.decisions}
-        # `pytest.fail` raises no AssertionError, so the xfail mark does not cover other causes.
-        if driver.served_versions[:2] != [0, 1] or not reasons <= {"accepted", "not_better"}:
-            pytest.fail(f"seed={seed}: served_versions={driver.served_versions}, reasons={reasons}")
-        assert driver.metadata.inference_version > 1, f"seed={seed} still serves version 1"
+        assert_gain_is_served(False, seed, 36)
+
+
+@_HEAVY_TAIL
+def test_heavy_tailed_gain_of_25_percent_is_served_within_72_versions():
+    """A power of 95% needs 12,600 reports, and `max_reports_per_hour` allows 18,000."""
+    for seed in range(12):
+        assert_gain_is_served(True, seed, 72)

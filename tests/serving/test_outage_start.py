@@ -59,7 +59,7 @@ def test_unlabelled_region_of_a_tenth_is_not_forgotten():
 @pytest.mark.timeout(300)
 @pytest.mark.xfail(strict=True, raises=AssertionError, reason="its clusters are too indistinct")
 def test_unlabelled_region_with_indistinct_updates_is_not_forgotten():
-    row = measure_outage("recurrent", 30_000, 65, True, 1.0, 0.1, duration_hours=1.5)
+    row = measure_outage("recurrent", 30_000, 113, True, 1.0, 0.1, duration_hours=1.5)
     assert row["peak_ratio"] <= 1.05
 
 

@@ -66,7 +66,7 @@ from fedpace.serving.state import (
     SERVED_ARM,
     FailureKind,
 )
-from fedpace.serving.strata import center_strata, is_cost_acceptable, is_gain_unopposed
+from fedpace.serving.strata import center_strata, is_cost_acceptable
 
 # Unpaired losses are noisy, so a false gain among them can hide a large regression. The second
 # value applies to the losses without a limit on large ones.
@@ -179,7 +179,9 @@ class ProbeReviewer(Reviewer):
         return None if self._request_more(_FAILURE_GROWTH_RATIO) else DecisionReason.NOT_BETTER
 
     def _center_strata(self) -> None:
-        if self._is_format_4 or self._sample.long_gap_count is None:
+        """Only the losses can tell a slow class from a steady error of the slow devices."""
+        has_losses = self._fleet.has_losses and self._fleet.loss_share >= _MIN_LOSS_SHARE
+        if self._is_format_4 or self._sample.long_gap_count is None or not has_losses:
             return
         strata = center_strata(split_arms(self._sample.responses))
         if strata is not None and is_cost_acceptable(self._gate, strata):
@@ -237,8 +239,6 @@ class ProbeReviewer(Reviewer):
             slopes, _estimate_loss_scale(self._sample.responses)
         ):
             return DecisionReason.ACCEPTED
-        if loss is None and self._is_gain_unopposed(arms):
-            return DecisionReason.ACCEPTED
         has_mean_gain = slopes.mean.get_upper_bound(self._normal_value) < 0
         changes = (loss.limited, loss.unlimited) if loss else ()
         if loss is not None and (
@@ -264,12 +264,6 @@ class ProbeReviewer(Reviewer):
         return self._await_gain(
             slopes.typical if has_mean_gain else slopes.mean, self._normal_value
         )
-
-    def _is_gain_unopposed(self, arms: list[list[Response]]) -> bool:
-        if self._is_format_4 or not (squares := self._gate.recent_square_norms):
-            return False
-        fleet_loss = _SQUARE_NORM_RATIO * math.fsum(squares) / len(squares)
-        return is_gain_unopposed(arms, LARGE_GAIN_RATIO * fleet_loss)
 
     def _has_training_loss_risen(self, served_arm: list[Response]) -> bool:
         level, losses = self._gate.loss_level, [item.value for item in list_losses(served_arm)]

@@ -12,15 +12,11 @@ from typing import NamedTuple
 
 from msgspec.structs import replace
 
-from fedpace.serving.arms import estimate_unlimited_slopes
 from fedpace.serving.estimates import (
-    EQUAL_ARM_WEIGHTS,
-    ArmValue,
     LossPair,
     Mean,
     compute_mean,
     compute_quantile,
-    estimate_slopes,
     limit_loss,
 )
 from fedpace.serving.fleet import FleetView
@@ -41,8 +37,6 @@ _NORM_NORMAL_VALUE = 0.5
 # beyond the upper limit keep their limited influence.
 _MIN_NORM_RATIO, _MAX_NORM_RATIO = 1.55, 10.0
 _MIN_PAIR_COUNT, _MIN_KNOWN_SHARE, _PAIR_NORMAL_VALUE, _MAX_LOSS_RATIO = 3, 0.9, 2.0, 10.0
-_LARGE_NORM_RATIO, _UNOPPOSED_COST_SHARE = 2.0, 0.1  # Of the median norm, and of the gain.
-_UNOPPOSED_NORMAL_VALUE, _COST_NORMAL_VALUE, _DOUBT_NORMAL_VALUE = 3.0, 2.2, 1.5
 # The fast group may pay the first share of the fleet's gain, or the second of its own earlier ones.
 _MAX_COST_SHARE, _REPAYABLE_SHARE = 0.25, 0.25
 
@@ -136,38 +130,6 @@ def _shift_changes(group: list[LossPair], share: float, new_mean: float) -> list
         )
         for weight, served, candidate in group
     ]
-
-
-def is_gain_unopposed(arms: Sequence[Sequence[Response]], min_gain: float) -> bool:
-    """Return whether the devices with far larger updates gain, and no cost to the rest shows.
-
-    The sign of the fleet's change then does not depend on their share, which a sample hardly gives.
-    `min_gain` outweighs the harm to any devices that the sample lacks.
-    """
-    norms = [item.observation.norm for arm in arms for item in arm]
-    limit = _LARGE_NORM_RATIO * compute_quantile(norms, 0.5)
-    large, others = (
-        [[item for item in arm if (item.observation.norm > limit) == is_large] for arm in arms]
-        for is_large in (True, False)
-    )
-    cosines = [_get_slope(item) / item.observation.norm for arm in large for item in arm]
-    if len(cosines) < _MIN_GROUP_COUNT or not large[SERVED_ARM]:
-        return False
-    total = estimate_unlimited_slopes(arms, EQUAL_ARM_WEIGHTS)
-    # Near the candidate, the fitted members of that group are among the others.
-    slopes = estimate_slopes(
-        [[ArmValue(item.weight, _get_slope(item), None) for item in arm] for arm in others]
-    )
-    if total is None or slopes is None:
-        return False
-    rest = slopes.typical
-    return (
-        compute_mean(cosines).get_upper_bound(_UNOPPOSED_NORMAL_VALUE) < 0
-        and total.get_upper_bound(_DOUBT_NORMAL_VALUE) < 0
-        and total.value < -min_gain
-        and rest.get_lower_bound(_COST_NORMAL_VALUE) <= 0
-        and rest.get_upper_bound(_UNOPPOSED_NORMAL_VALUE) < -_UNOPPOSED_COST_SHARE * total.value
-    )
 
 
 def is_cost_acceptable(gate: ServingGate, strata: Strata) -> bool:

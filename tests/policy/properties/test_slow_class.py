@@ -23,8 +23,18 @@ class FaultyTask(TwoOptimaTask):
         )
 
 
+_STEADY_ERROR = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="faulty slow devices send the same updates"
+)
+
+
 @pytest.mark.parametrize(
-    ("reporting", "max_ratios"), [("validation", {6: 1.2, 8: 1.1}), ("nothing", {12: 1.2})]
+    ("reporting", "max_ratios"),
+    [
+        ("validation", {6: 1.2, 8: 1.1}),
+        ("loss", {8: 1.25}),
+        pytest.param("nothing", {12: 1.1}, marks=_STEADY_ERROR),
+    ],
 )
 def test_class_of_slow_devices_ends_near_its_loss_at_the_optimum(reporting, max_ratios):
     """`max_ratios` has the limits by hour."""
@@ -40,14 +50,9 @@ def add_steady_error(task, delta):
     return delta + 0.2 * task.curvatures * task.error
 
 
-_VALID_CLASS = pytest.mark.xfail(
-    strict=True, raises=AssertionError, reason="a valid class sends the same updates"
-)
-
-
 @pytest.mark.parametrize(
     "change_delta",
-    [lambda _, delta: -1.5 * delta, pytest.param(add_steady_error, marks=_VALID_CLASS)],
+    [lambda _, delta: -1.5 * delta, add_steady_error],
     ids=["reversed", "steady_error"],
 )
 def test_faulty_updates_of_the_slow_devices_do_not_raise_the_loss(change_delta):
