@@ -38,6 +38,8 @@ A site that fails again within seconds of its return now meets a move in progres
 
 **Repeated partitions.** The table's delays left one site with two voters for ten minutes, in which its loss stopped the service. A node of a declared domain without a voter must now answer for 1 s, however often it was removed. It also no longer waits for a stand-in that is still joining or restarting. Only a move that fails, also because the site is cut off again during its join, delays the next: by 30 s, times four for each. Nodes without a declared domain keep their delays.
 
+At first a move counted as failed if its node had answered without voting just before its removal. An independent tester (a model) ended etcd 1.5 s before its node, and the fourth return then got no vote in 100 s, although every move had succeeded. A move now fails only if the deciding voter never saw its node vote; see the last test of `tests/server/test_voter_manager.py`.
+
 The price is that a site which fails every minute now moves its vote twice each time, with two working voters during both moves. `test_flapping_node_regains_its_vote_only_a_few_times_a_day` required the opposite for declared domains, and now covers only the others.
 
 Without added delay, one site was cut off four times in a row, on three cores at 10% steal time. No check failed. After the last three returns, its node was promoted in 5.0, 4.7 and 3.0 s. **After the first, it was not within 14 s,** when the next partition began: an invitation on a connection from before the healing timed out, and every step took about four times as long as later, for a reason that the trace does not show.

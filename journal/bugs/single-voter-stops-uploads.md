@@ -40,4 +40,4 @@ A pause of over 2 s, or a restart, now moves that vote.
 
 ## Tests
 
-`test_voter_that_uploads_wait_for_is_replaced_sooner` and `test_earlier_pauses_delay_no_vote_that_uploads_wait_for` in `tests/server/test_voter_planner.py`, `tests/log/etcd/test_blocked_writes.py`, and the last test of `tests/server/test_voter_manager.py`. `test_receipt_needs_no_voter_while_its_domain_has_another_node` in `tests/server/test_ledger_copies.py` is expected to fail.
+`test_voter_that_uploads_wait_for_is_replaced_sooner` and `test_earlier_pauses_delay_no_vote_that_uploads_wait_for` in `tests/server/test_voter_planner.py`, `tests/log/etcd/test_blocked_writes.py`, and `test_invitation_does_not_wait_for_an_earlier_successor_that_was_removed`. `test_receipt_needs_no_voter_while_its_domain_has_another_node` in `tests/server/test_ledger_copies.py` is expected to fail.

@@ -130,3 +130,19 @@ async def test_invitation_does_not_wait_for_an_earlier_successor_that_was_remove
     await manager._make_next_change()
     supervisor.client.is_joining.assert_not_called()
     assert supervisor.client.invite_node.call_count == 1
+
+
+@pytest.mark.parametrize("has_voted", [True, False])
+@pytest.mark.parametrize("is_absent", [True, False])
+def test_only_a_move_whose_successor_never_voted_delays_the_next(has_voted, is_absent):
+    """c enters the roster. Later its member does not vote, at first while its node answers."""
+    manager, supervisor = create_manager("abc", {})
+    voters = supervisor.client.voters
+    steps = [("ab", "ab", True), ("abc", "abc" if has_voted else "ab", True), ("abc", "ab", True)]
+    for voter_names, working_names, has_status in [*steps, ("abc", "ab", not is_absent)]:
+        supervisor.client.voters = {name: voters[name] for name in voter_names}
+        manager._working_names = list(working_names)
+        manager._observations["c"] = manager._observe_node("c", has_status, 50.0)
+    state = VoterState(supervisor.changes.state.roster, removal_times={"domain:c": [0.0]})
+    planner = manager._create_planner(state)
+    assert ("domain:c" in planner.build_removal_times(planner.plan_removal())) != has_voted

@@ -11,6 +11,7 @@ from fedpace.server.redundancy.voter_planner import Observation, VoterPlanner
 
 STABLE = Observation(answering_seconds=1e6)
 ABSENT = Observation(absent_seconds=100, not_voting_seconds=100)
+CUT_OFF_IN_JOIN = Observation(absent_seconds=15, not_voting_seconds=17, awaits_first_vote=True)
 DAY_SECONDS = 86_400
 
 
@@ -161,7 +162,7 @@ def test_returned_domain_waits_for_no_stand_in_that_is_joining_or_restarting(sta
 def test_move_fails_if_the_domain_is_cut_off_again_during_its_join():
     planner = create_planner("ABcA")
     times = planner.build_removal_times(planner.plan_removal())
-    planner = create_planner("ABCa", removal_times=times, n2=Observation(0, 15, 18))
+    planner = create_planner("ABCa", removal_times=times, n2=CUT_OFF_IN_JOIN)
     times = planner.build_removal_times(planner.plan_removal())
     planner = create_planner("ABcA", removal_times=times)
     assert dataclasses.replace(planner, now_seconds=DAY_SECONDS + 29).plan_removal() is None
@@ -210,7 +211,7 @@ def test_site_that_never_stays_for_a_whole_join_gets_a_vote_only_a_few_times_a_d
         planner = dataclasses.replace(planner, now_seconds=now_seconds)
         if removal := planner.plan_removal():
             times, move_count = planner.build_removal_times(removal), move_count + 1
-            planner = create_planner("ABCa", removal_times=times, n2=Observation(0, 15, 17))
+            planner = create_planner("ABCa", removal_times=times, n2=CUT_OFF_IN_JOIN)
             planner = dataclasses.replace(planner, now_seconds=now_seconds + 17)
             times = planner.build_removal_times(planner.plan_removal())
     assert 0 < move_count <= 7

@@ -107,6 +107,7 @@ class VoterManager:
             is_stopped=self._monitor.is_stopped(name),
             invitation_count=self._invitation_counts[name],
             full_seconds=self._monitor.is_full(name) * (previous.full_seconds + elapsed_seconds),
+            awaits_first_vote=not is_in_roster or (is_idle and previous.awaits_first_vote),
         )
 
     async def _change_voters(self) -> NoReturn:

@@ -49,6 +49,7 @@ class Observation(NamedTuple):
     is_stopped: bool = False  # Its host refuses connections.
     invitation_count: int = 0  # Since the cluster last had three voters.
     full_seconds: float = 0.0  # Without space above its disk's reserve.
+    awaits_first_vote: bool = False  # It was seen outside the roster, and has not voted since.
 
 
 class Removal(NamedTuple):
@@ -123,10 +124,8 @@ class VoterPlanner:
             times[removal.name].append(self.now_seconds)
         if removal.target_domain:
             times[_build_move_key(removal.target_domain)].append(self.now_seconds)
-        elif removal.successors is None and removal.name in domains:
-            node = self._get_observation(removal.name)
-            if node.not_voting_seconds <= node.absent_seconds:  # It voted until it became absent.
-                del times[_build_move_key(domains[removal.name])]
+        elif removal.name in domains and not self._get_observation(removal.name).awaits_first_vote:
+            del times[_build_move_key(domains[removal.name])]  # The domain has had a voter since.
         return {name: items for name, items in times.items() if items}
 
     def _get_removal_timeout(self, name: str, is_shutting_down: bool) -> float:
