@@ -71,8 +71,17 @@ async def test_false_signal_does_not_throttle_fast_transfers():
     assert link.window.compute_job_wait_seconds() == 0
 
 
-async def test_false_signal_does_not_throttle_commits_between_sites():
-    link, load = SharedLink(4000), (100, None, TransferKind.UPLOAD, BODY_BYTES, 125_000)
+_SLOW_COMMITS = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the floor allows only 0.5 s and six round trips"
+)
+
+
+@pytest.mark.parametrize("seconds", [0.8, pytest.param(1.25, marks=_SLOW_COMMITS)])
+async def test_false_signal_does_not_throttle_commits_between_sites(seconds):
+    link, load = (
+        SharedLink(4000),
+        (100, None, TransferKind.UPLOAD, BODY_BYTES, BODY_BYTES / seconds),
+    )
     link.window.limit.set_round_trip(0.08)
     await offer_load(link, 4, load)
     link.false_congestion = 3.0
@@ -226,6 +235,13 @@ async def test_overload_of_slow_uploads_accumulates_no_commits(capacity, body_se
     await offer_random_load(link, 60, 2 * capacity, body_seconds)
     link.max_commit_seconds = 0.0
     assert await offer_random_load(link, 60, 2 * capacity, body_seconds) > 0.9 * capacity
+    assert link.max_commit_seconds < 5
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="no signal precedes the first bodies")
+async def test_mass_reconnection_of_slow_devices_starts_without_a_backlog_of_commits():
+    link = SharedLink(60, 60, copy_capacity=20)
+    await offer_random_load(link, 20, 5 * 20, 3.2)
     assert link.max_commit_seconds < 5
 
 
