@@ -151,7 +151,21 @@ The scripts that first showed the collapse offer five times their own closed loo
 | Jobs, the same cores | a8e028b0, 3eeb401f | 105%; 107%, 119%, 119% |
 | Reconnection, alternately | b827911e | 88%, 81%, 92% |
 | | 3eeb401f | 85%, 99%, 91% |
+| All scripts in one go, on six cores of a busy machine. The rebuild's five nodes ran beside these two | abc11613 | Jobs 82%, reconnection **68%.** The rebuild, the export and the receipts passed |
 
-**The reconnection's generator is saturated.** In the six alternating runs it ran or waited for a core 96 to 100% of the time, with over 400 new TLS connections per second, and its event loop lagged by 1.0 to 1.6 s on average. A trace of the run with 64% shows the effect. Each node had admitted 50 to 250 uploads whose bodies the generator had not sent yet, the links were 56% used, and the bodies then arrived in bursts. The script's own guard only looks for 5% of idle time on all cores together, which a single saturated process does not reach. So the result falls with that process's share of a core. The runs with 52% and 72% were not traced, and probably had that cause; the jobs' failure did not recur. The scripts are unchanged.
+**The reconnection's generator is saturated.** In the six alternating runs it ran or waited for a core 96 to 100% of the time, with over 400 new TLS connections per second, and its event loop lagged by 1.0 to 1.6 s on average. A trace of the run with 64% shows the effect. Each node had admitted 50 to 250 uploads whose bodies the generator had not sent yet, the links were 56% used, and the bodies then arrived in bursts. The script's own guard only looks for 5% of idle time on all cores together, which a single saturated process does not reach. So the result falls with that process's share of a core. The runs with 52%, 68% and 72% were not traced, and probably had that cause; the jobs' failure did not recur. The scripts are unchanged.
 
 A node refuses what exceeds its link, so under overload a check of the failure rate cannot pass. The missed deadline fits [the least limit of several workers](bugs/workers-multiply-the-least-limit.md), which is not confirmed.
+
+## After the fixes for slow uploads and workers
+
+These are two runs each of abc11613, on six cores. Only the last row alternates with 0.4.0, and the others use the capacity from above. Every acknowledged update was applied.
+
+| Case | Per second | Share | Gap, s |
+|---|---|---|---|
+| `slow-reconnection` | 89.6, 83.7 | 86, 80% of the capacity | 5.6, 5.8 |
+| `reconnection-without-expect` | 87.8, 80.0 | 84, **77%** of the capacity | 5.1, 7.0 |
+| `slow-node` | 94.5, 92.3 | **70, 69%** of the limit | 6.8, 6.6 |
+| A closed loop of uploads, nodes 80 ms apart | 70.8, 68.6; 0.4.0 had 82.8, 69.8 | | 5.2, 5.4; 0.4.0 had 6.5, 8.4 |
+
+Two expected failures in `tests/transport/test_transfer_window.py` show probable causes in the model. A reconnection of slow devices admits seconds of them before any signal. And between sites, commits took 1.2 s, where the floor allows 1. No test shows the slow link's shortfall, or that without `Expect`: the model has neither several nodes nor receive buffers.

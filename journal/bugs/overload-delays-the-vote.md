@@ -19,9 +19,10 @@ One run per row, with five nodes and the load on three cores of a busy machine. 
 | Also no competition | 79 | 33 | 8.5 | 17.8 | 16.2 |
 | Also the join, and an eighth; beside a second cluster | 62 | 13 | 9.8 | 30.4 | 15.8 |
 | Also the least limit falls with the square | 64 | 16 | 7.7 | 24.2 | 11.2 |
+| The final code, on six cores | 54 | Not traced | 11.0 | 14.3 | 14.0 |
 
 **Cost.** On such links, the more frequent versions take their bytes from uploads.
 
-**Still open.** Steps still take 5 to 14 s there, and the new voter's record voids one, so the gap exceeds the deadline of 20 s. Sums of 7 to 11 s remained at a limit of one to three uploads. Third copies continue after their slot has ended, which may be why; that was not measured. A later takeover on congested links was not tried, since a hung publisher would then miss the deadline, and one takeover in these runs finished first.
+**Still open.** Steps still take 5 to 14 s there, and the new voter's record voids one, so the gap can exceed the deadline of 20 s. Sums of 7 to 11 s remained at a limit of one to three uploads. Third copies continue after their slot has ended, which may be why; that was not measured. A later takeover on congested links was not tried, since a hung publisher would then miss the deadline, and one takeover in these runs finished first.
 
 **Tests.** `test_joining_voter_gets_half_of_an_overloaded_link`, `tests/server/test_join_monitor.py`, `test_transfers_do_not_compete_while_the_service_waits_for_the_link`, and `test_totals_cross_an_overloaded_link_of_20_megabits_in_time`, whose case of one interval is an expected failure. They use simulated links. `test_voter_whose_long_join_has_just_ended_stays` shows the third cause.
