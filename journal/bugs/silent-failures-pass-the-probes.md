@@ -25,7 +25,7 @@
 - Every brief false suspicion emptied the queue of candidates that the losses serve, and changed a healthy fleet's final loss from 1.017 to 1.051 times FedBuff's. It now only pauses that queue.
 - Rejected by argument: a timeout from each device's own delay. Upload delays vary per job, so the share would rise as devices become known.
 
-**A changed test.** `SignFleet`'s clock is the length of the log, so the new records made its versions slower, and one of its seeds rose by 8.7%. Its clock now omits those records, and 16 seeds give the same peaks as before. With the slower clock, 2 of those 16 exceeded 5%, so biased slopes still pass at some time scales. That cause was not examined.
+**A changed test.** `SignFleet`'s clock is the length of the log, so the new records made its versions slower, and one of its seeds rose by 8.7%. Its clock now omits those records, and 16 seeds give the same peaks as before. With the slower clock, 2 of those 16 exceeded 5%, so biased slopes still pass at some time scales. That cause was not examined. `test_buffer_units.py` has the same clock for the same reason: its first trial moved from version 12 to 4, which a model with running statistics must skip.
 
 **Limit.** The evidence takes two of the slow devices' round trips, and about 50 jobs. A slow growth of the share is not suspicious.
 

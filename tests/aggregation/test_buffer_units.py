@@ -6,7 +6,7 @@ import pytest
 from fedpace.ledger.settings import Settings
 from fedpace.model.schema import ModelSchema, TensorSpec
 from fedpace.policy.interface import PolicySpec
-from tests.support.core import MemoryCoordinator
+from tests.support.record_clock import BlockingRecordClock
 
 BUFFER_SIZE, DEVICE_COUNT = 5, 20
 DEFAULT_POLICY = Settings().resolve_defaults().policy
@@ -27,7 +27,7 @@ def train_parameters(seed, policy, role=None, unit=1.0):
     ]
     schema, size = ModelSchema(tuple(tensors)), len(initial)
     weights = np.append(initial, np.full(schema.size - size, unit)).astype(np.float32)
-    coordinator = MemoryCoordinator(Settings(policy, max_update_norm=1e30), schema, weights)
+    coordinator = BlockingRecordClock(Settings(policy, max_update_norm=1e30), schema, weights)
     for version in range(40 if is_gated else 20):
         for index in range(DEVICE_COUNT * is_gated):
             coordinator.start_job(f"meter-{index}")

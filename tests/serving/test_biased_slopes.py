@@ -5,12 +5,12 @@ import pytest
 from msgspec.structs import replace
 
 from fedpace.serving.arms import estimate_arm_slopes
-from fedpace.serving.check_ins import build_job_record, must_precede_update
 from fedpace.serving.estimates import ArmValue, estimate_arm_losses
 from fedpace.serving.groups import is_majority_harmed
 from fedpace.serving.sample import Response
 from fedpace.serving.state import Invitation, Observation, ServingGate
 from tests.serving.test_probes import DEVICE_COUNT, ProbedFleet
+from tests.support.record_clock import BlockingRecordClock
 
 _FEW_NORMS = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="six devices per arm do not show that norms fall"
@@ -139,23 +139,12 @@ def test_cluster_of_the_later_arms_stays_suspect_if_the_others_do_not_gain():
     assert estimate_arm_slopes(arms).is_contested
 
 
-class SignFleet(ProbedFleet):
+class SignFleet(BlockingRecordClock, ProbedFleet):
     """Every job moves the first value up by the same step, also beyond its optimum of 1."""
-
-    _sampled_job_count = 0
 
     def __init__(self, seed):
         super().__init__()
         self._generator = np.random.default_rng(seed)
-
-    def get_time(self):
-        """Each record takes a second, except those of sampled jobs, which no device waits for."""
-        return super().get_time() - self._sampled_job_count
-
-    def start_job(self, device_id):
-        if record := build_job_record(self.state, device_id, "", set(), self.get_time()):
-            self._sampled_job_count += not must_precede_update(self.state, record)
-            assert self.apply_record(record)
 
     @staticmethod
     def compute_loss(weights):
