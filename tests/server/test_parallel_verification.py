@@ -9,6 +9,7 @@ from fedpace.aggregation.checkpoint import decode_policy, encode_policy
 from fedpace.deployment import parallel_verification
 from fedpace.deployment.connection import load_connection
 from fedpace.errors import CorruptionError
+from fedpace.history import verification
 from fedpace.history.export import open_export
 from fedpace.history.verification import verify_range
 from fedpace.ledger.records import decode_value, encode_value
@@ -126,3 +127,18 @@ def test_extents_need_an_administrator_and_a_missing_one_is_null(directories):
     )
     assert len(local[0]) == present.length
     assert (local, forwarded) == ([local[0], local[0]], [local[0], None])
+
+
+async def test_integer_in_a_float_field_is_no_difference(directories, monkeypatch):
+    """Decoding a seal converts it, so only the replayed state keeps the integer."""
+    source, read_state = open_export(directories["export"]), verification.read_sealed_state
+    first_seal, last_seal = source.history.seals[0], source.history.seals[-1]
+
+    async def read_state_with_integer(read_extent, seal):
+        state = await read_state(read_extent, seal)
+        if seal == first_seal:
+            state.metadata.serving.mean_loss = 0
+        return state
+
+    monkeypatch.setattr(verification, "read_sealed_state", read_state_with_integer)
+    assert (await verify_range(source, first_seal, last_seal)).version_count

@@ -30,7 +30,7 @@ from fedpace.history.reader import (
     require_content,
 )
 from fedpace.ledger.records import ChannelRecord, Extent, PublicationRecord, Seal, VersionEntry
-from fedpace.ledger.snapshot import are_states_equal
+from fedpace.ledger.snapshot import are_states_equal, decode_snapshot_metadata, encode_snapshot
 from fedpace.ledger.state import LedgerState
 from fedpace.model.encoding import ByteBuffer, compute_digest
 from fedpace.model.schema import ModelSchema
@@ -247,6 +247,8 @@ async def _compare_seal(
 ) -> None:
     # Invalid records are not sealed, but they advance the sequence number.
     state.metadata.sequence = seal.sequence
+    # Decoding the seal converts an integer in a float field, so the replay needs that too.
+    state.metadata = decode_snapshot_metadata(encode_snapshot(state, 0)[0])
     if not are_states_equal(state, await read_sealed_state(source.read_extent, seal)):
         raise CorruptionError(f"the snapshot at sequence={seal.sequence} differs from the replay")
     if seal.policy_state is None:

@@ -124,7 +124,7 @@ def record_tail_reports(gate: ServingGate, decision: Decision) -> None:
         0 <= decision.candidate_loss < (1 - LARGE_GAIN_RATIO) * decision.served_loss
     ):
         count *= decision.candidate_loss / decision.served_loss
-    gate.tail_report_count = count
+    gate.tail_report_count = float(count)
 
 
 def follow_tail(earlier: float, latest: float, report_count: int) -> float:
