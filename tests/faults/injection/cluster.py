@@ -81,6 +81,9 @@ class Cluster:
     def shuffle_voters(self) -> list[Node]:
         return self.generator.sample(self.voters, len(self.voters))
 
+    def list_spare_nodes(self) -> list[Node]:
+        return [node for node in self.nodes if node not in self.voters]
+
     @contextlib.contextmanager
     def record_fault(self, kind: str, *nodes: Node) -> Iterator[Event]:
         event = Event(kind, time.monotonic(), 0.0, [node.index for node in nodes])

@@ -90,7 +90,11 @@ def _get_disk(node: Node) -> Disk:
 
 
 def cut_power(cluster: Cluster, *, is_total: bool) -> None:
-    nodes = cluster.shuffle_voters() + cluster.nodes[3:] if is_total else [cluster.choose_node()]
+    nodes = (
+        cluster.shuffle_voters() + cluster.list_spare_nodes()
+        if is_total
+        else [cluster.choose_node()]
+    )
     cut_power_of_nodes(cluster, "power_loss_all" if is_total else "power_loss", nodes)
 
 

@@ -41,7 +41,7 @@ def kill_two_nodes(cluster: Cluster) -> None:
 
 
 def kill_all_nodes(cluster: Cluster) -> None:
-    restart_nodes(cluster, "kill_all_nodes", cluster.shuffle_voters() + cluster.nodes[3:])
+    restart_nodes(cluster, "kill_all_nodes", cluster.shuffle_voters() + cluster.list_spare_nodes())
 
 
 def stop_server(cluster: Cluster, signal_number: signal.Signals) -> None:
