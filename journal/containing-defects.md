@@ -28,4 +28,4 @@ The tests' coordinator asserts after each record that nothing was contained, so 
 
 `tests/ledger/test_random_histories.py` runs fleets of 3 to 1,200 devices with plateaus, degenerate losses, outages and random commands. The same generator recorded the histories of format 4 in `tests/compatibility/recordings`.
 
-Its first 160 further seeds showed a candidate older than the served version twice. That was an open trial of probes, which verifies what the losses have served, so the invariant was corrected. One hour on 7315c649 then passed 733 seeds. The gate changed again afterwards, and only the 16 default seeds ran on the result.
+Its first 160 further seeds showed a candidate older than the served version twice. That was an open trial of probes, which verifies what the losses have served, so the invariant was corrected. One hour on 7315c649 then passed 733 seeds. After further changes of the gate, another hour on c0cdaeb9 passed 708 other seeds. Later commits ran only the 16 default ones.
