@@ -63,6 +63,8 @@ With the norms, gains were at first served in only 2 of 20 runs, because a large
 - 448 reports for every fleet, with a sum that every gain lowers, delayed fleets without any tail, and failed seven tests.
 - A wider bound for skewed slopes of equal losses only went from 16 to 13 of 80 runs, and was dropped. There, a tenth of the fleet doubles its loss, and a trial has 30 probes.
 
+**Regression.** The PyTorch example's test failed once in CI, with an accuracy of 0.86, and passed in seven reruns. Presumably, losses of the initial weights looked like a tail, so its second trial outlasted the run. A synthetic trial shows that wait. For a model with running statistics, a significant gain of 30% of the sample's own loss is therefore exempt too, as it was before. Exempting every model brought back the two expected failures of the wait after a rollback, which these changes had ended, perhaps by chance.
+
 **Cost.** A large fleet's first validation of a small gain takes 512 reports instead of 256. With a heavy tail and no losses, a gain took 270 to 1,100 probes instead of 70 to 130. With 500 validators and ten holders, 5 of 10 runs served a gain of 15% within six trials; with eight trials, all had before.
 
 **Tests.** `test_losses_await_the_fiftieth_of_the_fleet_that_holds_the_loss`, `test_small_trials_of_large_gains_do_not_rule_out_a_tail`, and three former expected failures.

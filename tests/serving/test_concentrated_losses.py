@@ -109,6 +109,19 @@ def test_losses_await_the_fiftieth_of_the_fleet_that_holds_the_loss(is_normalize
     assert count_acceptances(changes, is_normalized, _RAREST_HOLDERS, 40) <= 1
 
 
+def test_losses_of_the_initial_weights_do_not_delay_a_large_gain():
+    generator = np.random.default_rng(0)
+    gate = ServingGate(recent_losses=[(1.0, 25.0)] * 6 + [(1.0, 0.3)] * 250)
+    trial = Comparison(0, Evidence.PROBES, Candidate(1, None), 0, 0.0, 120, 120, 0)
+    for index in range(120):
+        arm = index % len(PROBE_POSITIONS)
+        probe = draw_probe(generator, [-0.6], PROBE_POSITIONS[arm], False, ([1, 0], [0.4]))
+        invitation = Invitation(str(index), 0.0, 1, 60.0, False, arm=arm, observation=probe)
+        trial.invitations[str(index)] = invitation
+    reviewer = ProbeReviewer(gate, trial, _FLEET, ValidationSettings(), 2.0, True, Coverage.ALL)
+    assert reviewer.review_evidence().reason == "accepted"
+
+
 def test_updates_without_losses_show_the_gate_their_norms():
     fleet = ProbedFleet(reports_loss=False)
     updates = fleet.train_version()

@@ -305,3 +305,15 @@ def test_cohort_that_has_left_without_a_report_is_not_awaited():
     driver.publish_version()
     driver.run_fleet(300, check_in_seconds=1)
     assert driver.served_versions == [0, 1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a gaining cohort is not awaited")
+def test_cohort_that_has_gained_is_asked_about_the_next_version():
+    others, rare = create_validators(600), create_validators(6, "plant", cohort="industrial")
+    driver = GateDriver(others, lambda item, n: 1000 if n > 1 and item in rare else 0.5**n)
+    driver.validators = others + rare
+    driver.run_trial(1000, check_in_seconds=1)
+    driver.validators = others
+    driver.publish_version()
+    driver.run_fleet(800, check_in_seconds=1)
+    assert driver.served_versions != [0, 1, 2]

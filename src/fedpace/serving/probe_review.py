@@ -463,7 +463,12 @@ class ProbeReviewer(Reviewer):
         normal_value = max(self._normal_value, _MIN_UNPAIRED_NORMAL_VALUE)
         if self._has_collapsed(loss) or shows_gain(loss, normal_value, _UNLIMITED_NORMAL_VALUE):
             gain = -min(loss.limited.value, loss.unlimited.value)
-            if not self._has_collapsed(loss) and self._may_holders_fake_gain():
+            # The initial weights' losses look like a tail, and with statistics only losses decide.
+            least_gain = -loss.limited.get_upper_bound(_UNLIMITED_NORMAL_VALUE)
+            is_large = self._has_collapsed(loss) or (
+                self._has_statistics and least_gain > LARGE_GAIN_RATIO * scale
+            )
+            if not is_large and self._may_holders_fake_gain():
                 return None
             self._confirm_slopes(slopes, gain)
             if gain > _MIN_NORM_GAIN_RATIO * scale > 0:
