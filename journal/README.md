@@ -126,4 +126,5 @@ Each file records one design decision: the problem, every option with its number
 - [Lookups of sealed receipts](sealed-receipts.md)
 - [Testing a candidate's failures](failure-shares.md)
 - [The served model under outages and heavy tails, on new tasks](served-model-limits.md)
+- [Withheld gains, on new tasks](withheld-model-limits.md)
 - [Leads about the gate of 0.4.0](gate-leads.md)
