@@ -43,7 +43,7 @@ format: .venv/dev.stamp ## Format the code
 docs: .venv/runtime.stamp ## Generate the reference pages from the source
 	$(BIN)/python scripts/generate_reference.py
 
-fault-test: fault-programs ## Inject faults under load; about 20 minutes on 16 cores
+fault-test: fault-programs ## Inject faults under load; over two hours on 8 cores
 	@$(BIN)/python -m tests.faults $(ARGS)
 
 fuzz-etcd: .venv/dev.stamp etcd ## Damage etcd's files at random, with 20 seeds

@@ -33,6 +33,7 @@ Each file records one design decision: the problem, every option with its number
 - [Device credentials](credentials.md)
 - [Fault runs before release 0.3.0](fault-runs-0.3.0.md)
 - [Fault runs before release 0.4.0](fault-runs-0.4.0.md)
+- [Fault runs before release 0.5.0](fault-runs-0.5.0.md)
 - [Independent checks before release 0.5.0](promise-check-0.5.0.md)
 - [Format versions](format-versions.md)
 - [Forty million devices on one node](device-table.md)
