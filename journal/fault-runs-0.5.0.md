@@ -15,7 +15,7 @@ Every run of the suite's maintainer (a model) is listed. All had seed 1, on a vi
 | `4969da54`, before a rebase | 3 | `erasure_with_small_blocks` | |
 | `abc11613` | 5 or 6 | `sites.sequence`, `sites.distant`, `voters.six_losses` | `slow_nodes`, `administration.nodes`, `voters.with_operator` |
 | `0c040966` | 8; 3 for the pass | `administration.pruning` | `failover`, `overload` |
-| `ba4f6ae6` | 8; 4 for the last | `failover`, `voters.with_operator` | |
+| `ba4f6ae6` | 8 for the first, else 3 or 4 | `failover`, `voters.with_operator`, `processes`, `failed_writes.cluster` | |
 
 None of the 65 earlier scenarios was skipped. `administration.nodes` has not run since its last fix, and `sum_tree` and `incremental_seals.archive` only [while they were written](#runs-without-a-verdict).
 
