@@ -1,6 +1,6 @@
 # Independent checks before release 0.5.0
 
-The testers were models that had not written the code, with their own recorders and checkers. Each had three to five cores of one shared machine. These runs used commit b827911e, so they precede the fixes of their finds. No run lost an acknowledged update, gave a wrong receipt or failed a replay.
+The testers were models that had not written the code, with their own recorders and checkers. Each had three to five cores of one shared machine. Unless they name another, these runs used commit b827911e, so they precede the fixes of their finds. No run lost an acknowledged update, gave a wrong receipt or failed a replay.
 
 ## Recorded histories under overload
 
@@ -15,6 +15,17 @@ Each had two operators, true losses, mass reconnections and a deadline of 19 s.
 | Three, 40 Mbit/s, 12 workers | 1 | 2,320 | **Failed:** 1,006 of 2,098 checked resolutions were up to 60 s late, and a vote was not back after 100 s |
 
 Guarantees 1 to 4, 6 to 11, 13 to 15, 18, 19, 22, 28 to 30, 35 and 38 to 44 held, and so did M3. Guarantees 5, 16, 20 and 34 broke, and one reason under 12. The rest were not exercised.
+
+## Recorded histories after those fixes
+
+Both had kills, pauses and partitions, on uncapped links, and replay bit for bit.
+
+| Commit | Nodes | Faults | Updates | Result |
+|---|---|---|---|---|
+| abc11613 | Five, for 290 s | 14 | 3,976 | It first **failed** one rule of the checker, which predates the documented change of 1ec7d7bb, and passed once the tester had adapted that |
+| 9e5395fa | Three sites, for 230 s | 15 | 2,418 | Passed |
+
+That tester also saw a voter stay out for over 130 s after a partition of 10 s, with name lookups of 5.5 s, and one lost domain restored only after 70 s on saturated cores. Each was one run, and neither was examined.
 
 ## Upgrades
 
