@@ -16,6 +16,6 @@
 
 Steps were 1 to 400 days in either direction, and lasted from seconds to four days.
 
-**Still open.** The tester saw a clock that stays behind across a month's end count too little. Two clock faults in one month can miscount, since the row has no third sum. If April itself began with a step or with unmeasured downtime, March is added as before. If the clock was days ahead for over four weeks, passed into May by itself, jumped further and was then corrected, April's usage is lost: two jobs are counted of three, where format 4 counts three. That is the fix's cost. A third sum would cure both for three months, but adds 8 bytes to each device's 64, and changes the layout of snapshots and seals; it was not built.
+**Still open.** The tester saw a clock that stays behind across a month's end count too little: the correction begins the month, so the jobs before it count only against the previous month's allowance. Two clock faults in one month can miscount, since the row has no third sum. If April itself began with a step or with unmeasured downtime, March is added as before. If the clock was days ahead for over four weeks, passed into May by itself, jumped further and was then corrected, April's usage is lost: two jobs are counted of three, where format 4 counts three. That is the fix's cost. A third sum would cure both for three months, but adds 8 bytes to each device's 64, and changes the layout of snapshots and seals; it was not built.
 
-**Test.** The last five tests of `tests/ledger/test_clock.py`, two of them expected failures.
+**Test.** The last six tests of `tests/ledger/test_clock.py`, three of them expected failures.

@@ -15,4 +15,4 @@ Recorded as two limits of [the isolated start](../voter-membership.md#the-isolat
 
 **Cost.** One key per start of a node, and three small files per cold start. Not measured.
 
-**Tests.** `tests/log/etcd/test_replaced_voter.py`, with an expected failure for the first open case. The test of a copied certificate at first gave a node another node's, which its peers refuse, and timed out in one of two runs. It now gives the old machine the first member's.
+**Tests.** `tests/log/etcd/test_replaced_voter.py`, with an expected failure for each open case. The test of a copied certificate at first gave a node another node's, which its peers refuse, and timed out in one of two runs. It now gives the old machine the first member's.

@@ -461,3 +461,25 @@ def test_clock_that_was_ahead_for_weeks_before_a_further_step_loses_no_usage():
     ledger.upload_update()
     ledger.step_clock(-45)
     assert ledger.count_monthly_jobs() == 3
+
+
+class UsageUnderstatedError(Exception):
+    """Distinguishes the expected failure from a failed assertion in the setup."""
+
+
+@pytest.mark.timeout(60)
+@pytest.mark.xfail(
+    strict=True, raises=UsageUnderstatedError, reason="a month that a step begins starts with it"
+)
+def test_clock_that_stays_behind_across_the_end_of_a_month_loses_no_usage():
+    (ledger := Ledger()).advance_time(20)
+    ledger.step_clock(-3)
+    ledger.advance_time(2.5)
+    ledger.upload_update()  # On April 1, when the clock shows March 29.
+    ledger.step_clock(3)
+    ledger.advance_time(0.1)
+    ledger.upload_update()
+    job_count = ledger.count_monthly_jobs()
+    assert job_count in (1, 2)
+    if job_count < 2:
+        raise UsageUnderstatedError(f"job_count={job_count}, expected 2")

@@ -44,6 +44,8 @@ def run_voter(
     if "TEST_NO_CERTIFICATE" in environment:  # As in the reports of release 0.3.0.
         member.LocalMember.read_certificate = lambda _: b""
         member.LocalMember.get_temporary_certificate = lambda _: b""
+    if "TEST_NO_TEMPORARY_CERTIFICATE" in environment:  # As in the reports of release 0.4.0.
+        member.LocalMember.get_temporary_certificate = lambda _: b""
     if "TEST_NO_ISOLATION" in environment:  # As a second member of release 0.3.0.
         member.LocalMember.get_temporary_certificate = lambda _: b""
         member.LocalMember.isolate_with_partner = AsyncMock()

@@ -44,6 +44,14 @@ async def test_old_machine_forms_no_quorum_with_an_old_disk_of_release_0_3_0(clu
     await check_no_second_quorum(cluster, 60, second_flag="TEST_NO_ISOLATION")
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="that release pins node certificates")
+async def test_copied_certificate_forms_no_quorum_beside_a_voter_of_release_0_4_0(
+    cluster: EtcdCluster,
+):
+    flag = "TEST_NO_TEMPORARY_CERTIFICATE"
+    await check_no_second_quorum(cluster, 60, first_flag=flag, shares_certificate=True)
+
+
 async def check_no_second_quorum(
     cluster: EtcdCluster,
     observation_seconds: float,
