@@ -124,6 +124,23 @@ def test_command_is_not_confirmed_while_only_one_of_two_sites_has_it(start_clust
     run_fedpace("resume", cluster.directory)
 
 
+def test_commands_report_what_they_cannot_do_while_one_of_two_sites_is_down(
+    start_cluster, monkeypatch
+):
+    cluster = start_cluster(node_count=3, failure_domains=list("aab"), settings=SETTINGS)
+    RawDevice(cluster.connection).publish_update(create_payload())
+    cluster.kill_node("node3")
+    version = get_metadata(cluster).version  # It waits for any election.
+    assert "may not list" in run_fedpace("token", cluster.directory, "meter").stderr
+    with monkeypatch.context() as patch:
+        patch.setattr("fedpace.client.admin._DEADLINE_SECONDS", 5.0)
+        with pytest.raises(UnavailableError, match=r"^no attempt succ.*no effect.*declare-lost"):
+            call_admin(cluster.connection, lambda client: client.roll_back(0))
+    wait_until(lambda: "a rollback has no effect" in str(get_status(cluster.connection).problems))
+    run_fedpace("domain", "declare-lost", cluster.directory, "b", "--yes")
+    assert call_admin(cluster.connection, lambda client: client.roll_back(0)) == version + 1
+
+
 def test_acknowledged_updates_survive_the_site_with_two_voters(start_cluster, tmp_path):
     cluster = start_cluster(node_count=4, failure_domains=list("aabb"), settings=SETTINGS)
     directory, device = cluster.directory, RawDevice(cluster.connection)

@@ -11,7 +11,9 @@ from fedpace.errors import UnavailableError
 from fedpace.extents.placement import Placement
 from fedpace.ledger.records import Member
 from fedpace.log.etcd.log import EtcdLog
+from fedpace.protocol.admin_messages import ActionReport
 from fedpace.server.api.admin import run_command
+from fedpace.server.audit import AuditLog
 from fedpace.server.replica.replica import Replica
 
 
@@ -73,3 +75,9 @@ async def test_command_is_committed_but_not_confirmed_in_one_of_two_domains():
         assert await run_command(services, Mock(), None, commit_record, needs_confirmation=False)
         replica.log.wait_for_voter.side_effect = None
         assert await run_command(services, Mock(), None, commit_record)
+
+
+async def test_reported_action_is_not_confirmed_by_a_format_without_an_audit():
+    async with open_replica("abc", format_version=3) as replica:
+        with pytest.raises(UnavailableError, match="format_version=3"):
+            await AuditLog(replica).log_reported_action("alice", ActionReport("token", "Issued"))

@@ -252,7 +252,7 @@ class Transport:
                 self._node_index = node_index
                 if elapsed_seconds + delay_seconds >= deadline_seconds:
                     unavailable = UnavailableError(
-                        f"no node answered within deadline_seconds={deadline_seconds}"
+                        f"no attempt succeeded within deadline_seconds={deadline_seconds}"
                         f"; attempt {schedule.failure_count}, to {self._describe_route(url)}, "
                         f"failed with: {error}"
                     )

@@ -4,6 +4,7 @@ import time
 
 import msgspec
 
+from fedpace.errors import UnavailableError
 from fedpace.ledger import records
 from fedpace.ledger.records import Record
 from fedpace.ledger.repetitions import is_repetition
@@ -54,7 +55,14 @@ class AuditLog:
             await self._log_read(actor, "history", "labels", key)
 
     async def log_reported_action(self, actor: str, report: ActionReport) -> None:
+        """Raise unless the entry is stored and survives the loss of a failure domain."""
+        if not self._is_enabled():
+            raise UnavailableError(
+                f"format_version={self._replica.state.format_version} has no audit; it begins once "
+                "every member runs this release"
+            )
         await self._log_read(actor, report.action, report.description, (actor, report.action, ""))
+        await self._replica.confirm_applied_records()
 
     def _is_enabled(self) -> bool:
         return self._replica.state.format_version >= records.AUDIT_FORMAT_VERSION

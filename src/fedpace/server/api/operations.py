@@ -27,6 +27,10 @@ from fedpace.transport.http.messages import Request, Response, build_json_respon
 
 # The command gives up after 20 s. A much later rollback or pin would surprise its operator.
 _MAX_READ_SECONDS = 60.0
+_UNSTORED_WEIGHTS_MESSAGE = (
+    "this attempt had no effect, since it must first store the weights. If a failure domain is "
+    "down, restore it or run `fedpace domain declare-lost`"
+)
 
 
 class OperationsApi:
@@ -137,6 +141,11 @@ class OperationsApi:
             raise UnavailableError(
                 f"reading version={entry.version} took over {_MAX_READ_SECONDS:g} s"
             )
-        extent = await self._services.store.append("rollback", [content])
+        try:
+            extent = await self._services.store.append("rollback", [content])
+        except UnavailableError as error:
+            if self._services.store.locations.placement.domains.are_declared:
+                error.args = (f"{_UNSTORED_WEIGHTS_MESSAGE} ({error})",)
+            raise
         # Release 0.2.0 served rounded weights. Without that form, they would be another model.
         return StoredWeights(entry.inference.digest, extent, entry.inference.compact)
