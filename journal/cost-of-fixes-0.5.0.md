@@ -29,3 +29,26 @@ The rates did not change. The burst's median is 3 and 6% longer, within the earl
 ## With the tracking of lost jobs
 
 The same method, with ac5e3852. Three nodes ran 3,057, 2,864 and 3,227 cycles/s, against 0.4.0's 3,004, 3,185 and 3,099. The embedded node's rate was cut from the output; it acknowledged 25,822, 26,659 and 25,623 updates per run, against 22,779, 26,620 and 25,406. No run lost an update, and the medians lie within 0.4.0's ranges.
+
+## Beside Flower
+
+The same method with `make benchmark-throughput`, which measures Flower 1.42 on the same eight cores after each run. No run lost an update.
+
+| One value per run | 0.4.0 | 209b77d1 |
+|---|---|---|
+| Cycles/s | 3,689, 3,626, 2,786, 3,523 | 3,316, 3,007, 3,229, 3,134 |
+| Flower | 627, 595, 607, 672 | 621, 626, 635, 612 |
+| CPU-ms per cycle | 2.15, 2.18, 2.73, 2.24 | 2.37, 2.60, 2.44, 2.51 |
+| Of which in the ledger process | 0.16, 0.16, 0.23, 0.16 | 0.19, 0.21, 0.20, 0.21 |
+| Seconds that the cores waited for the host | 0.2, 0.4, 13.3, 0.5 | 0.8, 3.2, 0.5, 1.3 |
+
+**The median is 11% lower.** It lies within 0.4.0's range only because of that release's run on a busy host.
+
+## On three machines
+
+On one machine the nodes share their cores with the load, and have no links to fill. The limits on transfers act on full links, so these questions need separate machines.
+
+1. How long do 15,000 uploads at once take when etcd's leader is killed, with the load generator and with the Python client? This needs three nodes of eight cores, and six such load machines, because [fewer were saturated](separate-machines-0.4.0.md#the-outage-and-its-burst).
+2. What is the p99 of an upload at 400 cycles/s with one of three nodes down, without and with packet loss? This needs three nodes of four cores and a load machine.
+
+Both releases alternate on the same machines, three times each, and each run has a new installation.
