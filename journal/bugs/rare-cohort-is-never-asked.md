@@ -10,7 +10,7 @@
 
 An existing test then showed a second cause: once the wait had ended, a cohort's only report counted for nothing, although its loss had risen by 150%. A cohort with too few reports now withholds a candidate that raises its loss by over a quarter.
 
-**Still open,** found by a second tester (a model), with an expected failure. A cohort whose last reports improved is not awaited, and a version raised the fleet's loss 14 times through it. No fix was tried for lack of time; awaiting it would delay every gain by its check-in interval.
+A cohort whose last reports improved was still not awaited, which is [a separate bug](earlier-gains-replace-reports.md).
 
 **Cost.** A trial waits up to `report_timeout_seconds` for a rare cohort that is not known to be improving, which now includes those outside every sample.
 

@@ -61,7 +61,7 @@ def test_gain_on_slow_devices_alone_is_served():
     assert GateDriver(FAST_AND_SLOW, get_loss).run_trial().reason == "accepted"
 
 
-def test_improving_slow_devices_are_not_awaited_but_their_late_reports_stop_a_regression():
+def test_improving_slow_devices_delay_a_version_by_one_report_and_stop_a_regression():
     def get_loss(validator, version):
         is_regressing = validator.latency_seconds > 100 and version > 60
         return 0.9 ** (120 - version if is_regressing else version)
@@ -69,9 +69,9 @@ def test_improving_slow_devices_are_not_awaited_but_their_late_reports_stop_a_re
     driver = GateDriver(FAST_AND_SLOW, get_loss)
     driver.check_in(FAST_AND_SLOW[0])
     driver.run_fleet(HOUR, version_seconds=60)
-    assert driver.metadata.version - driver.metadata.inference_version <= 3
-    driver.run_fleet(2 * HOUR, version_seconds=60)
     # Their reports take 500 s, in which 9 versions are published.
+    assert driver.metadata.version - driver.metadata.inference_version <= 2 * 9
+    driver.run_fleet(2 * HOUR, version_seconds=60)
     assert 58 <= driver.metadata.inference_version <= 60 + 2 * 9
     assert driver.gate.decisions[-1].group == "speed:slow"
 

@@ -307,7 +307,6 @@ def test_cohort_that_has_left_without_a_report_is_not_awaited():
     assert driver.served_versions == [0, 1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a gaining cohort is not awaited")
 def test_cohort_that_has_gained_is_asked_about_the_next_version():
     others, rare = create_validators(600), create_validators(6, "plant", cohort="industrial")
     driver = GateDriver(others, lambda item, n: 1000 if n > 1 and item in rare else 0.5**n)

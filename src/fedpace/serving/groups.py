@@ -6,6 +6,7 @@ Only validation reports are precise enough for the first two.
 import math
 from collections import defaultdict
 from collections.abc import Iterable
+from itertools import islice
 
 from fedpace.ledger.settings import ValidationSettings
 from fedpace.ledger.state import Metadata
@@ -19,6 +20,7 @@ from fedpace.serving.estimates import (
 from fedpace.serving.formats import is_format_4
 from fedpace.serving.loss_level import compute_fleet_loss
 from fedpace.serving.state import (
+    Comparison,
     Estimate,
     GroupHistory,
     Invitation,
@@ -33,6 +35,8 @@ _OTHER_COHORTS, MAX_COHORT_COUNT = "cohort:*", 16
 _SPEED_CLASS_LIMITS = {"speed:fast": 1 / 60, "speed:medium": 1 / 6, "speed:slow": 1.0}
 _SLOWEST_CLASS = "speed:slow"
 GROUP_REPORT_COUNT = 6
+_FIRST_REQUEST_COUNT = 2  # Per cohort, from a trial's start.
+_ABSENT_TRIAL_COUNT = 4  # Of `GroupHistory.missed_trial_count`.
 _HISTORY_LENGTH, _MIN_HISTORY_LENGTH = 16, 3
 _WORSE_NORMAL_VALUE = 2.2
 _LARGE_RISE_RATIO = 0.25
@@ -57,7 +61,7 @@ def get_cohort_group(gate: ServingGate, cohort: str) -> str | None:
 
 
 def needs_cohort_contact(metadata: Metadata, cohort: str, now_seconds: float) -> bool:
-    """Return whether to note a validator's check-in, for a cohort that has not reported yet.
+    """Return whether to note a validator's check-in, for a cohort that is new or has returned.
 
     A trial's random sample rarely has a device of a small cohort, and asks only known cohorts.
     """
@@ -65,7 +69,9 @@ def needs_cohort_contact(metadata: Metadata, cohort: str, now_seconds: float) ->
         return False
     history = metadata.serving.groups.get(name)
     seconds = metadata.settings.validation.report_timeout_seconds
-    return history is None or (not history.changes and now_seconds - history.time_seconds > seconds)
+    if history is None or history.missed_trial_count:
+        return True
+    return not history.changes and now_seconds - history.time_seconds > seconds
 
 
 def record_cohort_contact(metadata: Metadata, cohort: str, now_seconds: float) -> None:
@@ -73,7 +79,32 @@ def record_cohort_contact(metadata: Metadata, cohort: str, now_seconds: float) -
     if needs_cohort_contact(metadata, cohort, now_seconds) and (
         name := get_cohort_group(gate, cohort)
     ):
-        gate.groups.setdefault(name, GroupHistory(now_seconds)).time_seconds = now_seconds
+        history = gate.groups.setdefault(name, GroupHistory(now_seconds))
+        history.missed_trial_count = 0
+        if not history.changes:
+            history.time_seconds = now_seconds
+
+
+def needs_cohort_request(metadata: Metadata, trial: Comparison, cohort: str) -> bool:
+    """A rare cohort may not check in again once the random sample has shown a gain."""
+    if is_format_4(metadata) or (name := get_cohort_group(metadata.serving, cohort)) is None:
+        return False
+    items = (
+        item
+        for item in trial.invitations.values()
+        if item.cohort_group == name and not item.is_lost
+    )
+    return next(islice(items, _FIRST_REQUEST_COUNT - 1, None), None) is None
+
+
+def record_missed_cohorts(metadata: Metadata, trial: Comparison) -> None:
+    seconds = metadata.settings.validation.report_timeout_seconds
+    if is_format_4(metadata) or metadata.time_seconds - trial.start_time_seconds < seconds:
+        return
+    asked_names = {item.cohort_group for item in trial.invitations.values()}
+    for name, history in metadata.serving.groups.items():
+        if name.startswith(COHORT_PREFIX) and name not in asked_names:
+            history.missed_trial_count += 1
 
 
 def get_loss_pair(weight: float, observation: Observation) -> LossPair:
@@ -161,12 +192,20 @@ def exceeds_lowest_loss(gate: ServingGate, name: str, estimate: Estimate, tolera
 
 
 def list_unclear_cohorts(
-    gate: ServingGate, estimates: dict[str, Estimate], tolerance: float, *, is_waiting_free: bool
+    gate: ServingGate,
+    estimates: dict[str, Estimate],
+    tolerance: float,
+    *,
+    is_waiting_free: bool,
+    is_format_4: bool,
 ) -> list[str]:
-    """Return the cohorts that need more reports. One that has been improving usually does not."""
+    """Return the cohorts that need more reports. One that has been improving usually needs one."""
     names = []
     for name, history in gate.groups.items():
         estimate, is_improving = estimates.get(name), _is_improving(history)
+        if not is_format_4:
+            is_absent = estimate is None and history.missed_trial_count >= _ABSENT_TRIAL_COUNT
+            is_improving = is_improving and (is_absent or _is_unharmed(estimate, tolerance))
         is_clear = (
             estimate is not None
             and estimate.report_count >= GROUP_REPORT_COUNT
@@ -179,6 +218,16 @@ def list_unclear_cohorts(
         ):
             names.append(name)
     return names
+
+
+def list_unconfirmed_cohorts(
+    gate: ServingGate, estimates: dict[str, Estimate], tolerance: float
+) -> list[str]:
+    """Return the unclear cohorts that have no report or a loss above `tolerance`."""
+    names = list_unclear_cohorts(
+        gate, estimates, tolerance, is_waiting_free=False, is_format_4=False
+    )
+    return [name for name in names if not _is_unharmed(estimates.get(name), tolerance)]
 
 
 def find_large_rise(estimates: dict[str, Estimate], names: list[str]) -> str | None:
@@ -194,6 +243,18 @@ def find_large_rise(estimates: dict[str, Estimate], names: list[str]) -> str | N
 def are_slow_classes_improving(gate: ServingGate) -> bool:
     histories = [gate.groups[name] for name in list(_SPEED_CLASS_LIMITS)[1:] if name in gate.groups]
     return bool(histories) and all(map(_is_improving, histories))
+
+
+def have_slow_classes_confirmed(
+    gate: ServingGate, trial: Comparison, settings: ValidationSettings
+) -> bool:
+    """Return whether each known slow class has reports on this candidate, and they show no harm."""
+    estimates = estimate_groups(trial.invitations.values(), settings, is_format_4=False)
+    return all(
+        _is_unharmed(estimates.get(name), settings.max_regression_ratio)
+        for name in list(_SPEED_CLASS_LIMITS)[1:]
+        if name in gate.groups
+    )
 
 
 def get_max_latency(gate: ServingGate, settings: ValidationSettings) -> float:
@@ -285,6 +346,10 @@ def _list_groups(
 
 def _compute_excess(estimate: Estimate, tolerance: float) -> float:
     return estimate.difference - tolerance * abs(estimate.served_loss)
+
+
+def _is_unharmed(estimate: Estimate | None, tolerance: float) -> bool:
+    return estimate is not None and _compute_excess(estimate, tolerance) <= 0
 
 
 def _compute_trend(history: GroupHistory) -> Mean | None:

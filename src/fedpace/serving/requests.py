@@ -178,7 +178,11 @@ def needs_validator(
         return False
     if is_sampled(state, trial, device_id, now_seconds):
         return True
-    if not trial.awaited_cohorts or len(trial.invitations) >= MAX_INVITATION_COUNT:
+    if len(trial.invitations) >= MAX_INVITATION_COUNT:
+        return False
+    if groups.needs_cohort_request(state.metadata, trial, cohort):
+        return True
+    if not trial.awaited_cohorts:
         return False
     name = groups.get_cohort_group(state.metadata.serving, cohort)
     if set(trial.awaited_cohorts).isdisjoint([name, *list_label_groups(state, device_id)]):

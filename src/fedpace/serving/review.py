@@ -160,14 +160,8 @@ class Reviewer(abc.ABC):
         self._now_seconds, self._has_statistics = now_seconds, has_statistics
         self._duration_seconds = now_seconds - trial.start_time_seconds
         self._is_validation = trial.evidence == Evidence.VALIDATION
-        self._sample = select_sample(gate, trial, fleet, now_seconds, coverage)
         self._required_count = _get_required_count(gate, trial.evidence)
         self._normal_value = _NORMAL_VALUES[gate.strictness]
-        if not (gate.strictness or self._is_validation) and (
-            len(self._sample.responses) >= _REPORT_COUNTS[trial.evidence][INITIAL_STRICTNESS]
-        ):
-            # The first level's wide bound only compensates for its few reports.
-            self._normal_value = _NORMAL_VALUES[INITIAL_STRICTNESS]
         self._is_expired = self._duration_seconds >= settings.maximum_interval_seconds
         invitations = reversed(trial.invitations.values())
         last_seconds = next((item.time_seconds for item in invitations), now_seconds)
@@ -195,11 +189,20 @@ class Reviewer(abc.ABC):
         if trial.is_confirmation:
             count = fleet.listed_validator_count if is_sampled else fleet.online_validator_count
             is_idle = is_idle and len(trial.invitations) >= count
+        is_complete = is_known and len(trial.invitations) >= least_count
         self._has_asked_all = self._is_validation and (
-            (is_known and len(trial.invitations) >= least_count)
-            or self._is_expired
-            or (is_idle and (is_sampled or not self._needs_all))
+            is_complete or self._is_expired or (is_idle and (is_sampled or not self._needs_all))
         )
+        # Once all validators are asked, the requests for cohorts no longer bias the sample.
+        has_cohorts = is_complete and (trial.is_confirmation or not is_sampled) and not is_format_4
+        self._sample = select_sample(
+            gate, trial, fleet, now_seconds, coverage, has_cohort_requests=has_cohorts
+        )
+        if not (gate.strictness or self._is_validation) and (
+            len(self._sample.responses) >= _REPORT_COUNTS[trial.evidence][INITIAL_STRICTNESS]
+        ):
+            # The first level's wide bound only compensates for its few reports.
+            self._normal_value = _NORMAL_VALUES[INITIAL_STRICTNESS]
         self._review = Review(
             slope_scale=gate.slope_scale,
             has_gradients=gate.has_gradients,

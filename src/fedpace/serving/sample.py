@@ -12,9 +12,10 @@ from itertools import groupby
 from typing import NamedTuple
 
 from fedpace.ledger.records import Evidence
+from fedpace.ledger.settings import ValidationSettings
 from fedpace.serving.estimates import compute_mean, compute_quantile
 from fedpace.serving.fleet import FleetView
-from fedpace.serving.groups import are_slow_classes_improving
+from fedpace.serving.groups import are_slow_classes_improving, have_slow_classes_confirmed
 from fedpace.serving.state import (
     INITIAL_LOST_SHARE,
     INITIAL_STRICTNESS,
@@ -67,10 +68,18 @@ class Sample(NamedTuple):
 
 
 def select_sample(
-    gate: ServingGate, trial: Comparison, fleet: FleetView, now_seconds: float, coverage: Coverage
+    gate: ServingGate,
+    trial: Comparison,
+    fleet: FleetView,
+    now_seconds: float,
+    coverage: Coverage,
+    *,
+    has_cohort_requests: bool = False,
 ) -> Sample:
     """Return the answers to the longest prefix of the requests that few unanswered ones bias."""
-    invitations = [item for item in trial.invitations.values() if not item.is_for_cohort]
+    invitations = [
+        item for item in trial.invitations.values() if has_cohort_requests or not item.is_for_cohort
+    ]
     is_validation = trial.evidence == Evidence.VALIDATION
     if is_validation:
         invitations = _remove_lost_burst(invitations, fleet)
@@ -169,15 +178,25 @@ def are_slow_devices_known(gate: ServingGate, fleet: FleetView) -> bool:
     return fleet.unknown_share <= _MAX_UNKNOWN_SHARE + gate.lost_share
 
 
-def do_slow_devices_agree(gate: ServingGate, trial: Comparison, fleet: FleetView) -> bool:
+def do_slow_devices_agree(
+    gate: ServingGate,
+    trial: Comparison,
+    fleet: FleetView,
+    settings: ValidationSettings,
+    *,
+    is_format_4: bool,
+) -> bool:
     """Their probes can take an hour, but updates that they began earlier keep arriving.
 
     Those show whether the candidate lies in a direction in which their loss was falling.
-    Their late validation reports of the last accepted candidates show the same.
+    Their validation reports of earlier candidates count only with a first one of this candidate.
     """
     if trial.evidence == Evidence.VALIDATION:
         return gate.strictness < INITIAL_STRICTNESS and (
-            are_slow_classes_improving(gate)
+            (
+                are_slow_classes_improving(gate)
+                and (is_format_4 or have_slow_classes_confirmed(gate, trial, settings))
+            )
             or (fleet.are_slow_devices_alike and are_slow_devices_known(gate, fleet))
         )
     if trial.slow_classes is None or not are_slow_devices_known(gate, fleet):

@@ -194,6 +194,8 @@ class GroupHistory(StoredState):
     accepted_change: float = 0.0
     accepted_variance: float = 0.0
     best_change: float = 0.0  # The lowest `accepted_change` so far.
+    # Of a cohort: the trials of at least `report_timeout_seconds` since its last check-in.
+    missed_trial_count: int = 0
 
 
 class LossLevel(StoredState):

@@ -163,6 +163,8 @@ def review_trial_if_due(state: LedgerState, evidence: Evidence) -> None:
     elif is_gain and review.slope is not None and not is_format_4(metadata):
         strata.record_acceptance(gate, review.slope, review.fast_cost, review.typical_scale)
     decision = _end_trial(metadata, trial, review.reason, review)
+    if evidence == Evidence.VALIDATION:
+        groups.record_missed_cohorts(metadata, trial)
     stable_regressions = copy_regressions(gate)
     has_result = decision.reason not in REASONS_WITHOUT_RESULT
     if evidence == Evidence.VALIDATION and has_result and not is_format_4(metadata):
@@ -275,7 +277,7 @@ def _review_trial(
     is_probed = trial.evidence == Evidence.PROBES
     if is_probed and complete.reason == DecisionReason.ACCEPTED:
         return complete
-    if do_slow_devices_agree(gate, trial, fleet):
+    if do_slow_devices_agree(gate, trial, fleet, settings, is_format_4=is_format_4):
         review = create_reviewer(Coverage.FAST).review_evidence()
         # The gain may lie with the slow devices, so the fast ones alone rarely reject.
         is_harm_measured = not is_probed and review.group is not None

@@ -32,6 +32,7 @@ from fedpace.serving.state import (
     Estimate,
     FailureKind,
     HoldCause,
+    Invitation,
 )
 from fedpace.serving.strata import center_losses
 
@@ -231,7 +232,7 @@ class ValidationReviewer(Reviewer):
             self._review.request_limit = max(self._review.request_limit, math.ceil(limit))
         return True
 
-    def _judge_confirmation(self, loss: LossChange) -> DecisionReason:
+    def _judge_confirmation(self, loss: LossChange) -> DecisionReason | None:
         """The validators are one group of the fleet, which need not gain but must not be harmed."""
         review, gate, tolerance = self._review, self._gate, self._settings.max_regression_ratio
         served_loss, change = loss.unlimited_served_loss, loss.unlimited
@@ -258,6 +259,12 @@ class ValidationReviewer(Reviewer):
             is_worse = is_material or groups.is_significantly_worse(estimate, tolerance)
             return DecisionReason.WORSE if is_worse else DecisionReason.NOT_BETTER
         review.group = groups.find_harmed_group(gate, others, tolerance)
+        if review.group is None:
+            names = groups.list_unconfirmed_cohorts(gate, review.groups, tolerance)
+            names = [name for name in names if name in others or name not in review.groups]
+            if self._await_cohorts(names):
+                return None
+            review.group = groups.find_large_rise(review.groups, names)
         return DecisionReason.GROUP_WORSE if review.group else DecisionReason.ACCEPTED
 
     def _shows_gain(self, loss: LossChange, normal_value: float) -> bool:
@@ -303,6 +310,28 @@ class ValidationReviewer(Reviewer):
         )
         return estimate.worse_count == 0 or gain_count == _CLEAR_GAIN_TRIAL_COUNT
 
+    def _list_outstanding(self) -> list[Invitation]:
+        items = self._trial.invitations.values()
+        return [item for item in items if item.observation is None and not item.is_lost]
+
+    def _await_cohorts(self, names: list[str]) -> bool:
+        """Return whether a report from one of the cohorts in `names` can still be expected."""
+        review, askable_names = self._review, names
+        if self._duration_seconds >= self._settings.report_timeout_seconds or (
+            self._has_asked_all and (self._is_format_4 or self._is_expired)
+        ):
+            askable_names = []
+        elif self._has_asked_all:  # That tolerates a tenth of the validators without a request.
+            asked_names = {item.cohort_group for item in self._trial.invitations.values()}
+            askable_names = [name for name in names if name not in asked_names]
+        if not askable_names and all(
+            item.cohort_group not in names for item in self._list_outstanding()
+        ):
+            return False
+        review.wait_cause, review.group = HoldCause.RARE_COHORT, names[0]
+        review.awaited_cohorts = askable_names
+        return True
+
     def _judge_rare_groups(
         self, repaying: set[str], is_waiting_free: bool
     ) -> DecisionReason | None:
@@ -310,18 +339,14 @@ class ValidationReviewer(Reviewer):
         review, gate, settings = self._review, self._gate, self._settings
         tolerance, timeout_seconds = settings.max_regression_ratio, settings.report_timeout_seconds
         names = groups.list_unclear_cohorts(
-            gate, review.groups, tolerance, is_waiting_free=is_waiting_free
+            gate,
+            review.groups,
+            tolerance,
+            is_waiting_free=is_waiting_free,
+            is_format_4=self._is_format_4,
         )
         names = [name for name in names if name not in repaying]
-        outstanding = [
-            item
-            for item in self._trial.invitations.values()
-            if item.observation is None and not item.is_lost
-        ]
-        can_ask = self._duration_seconds < timeout_seconds and not self._has_asked_all
-        if names and (can_ask or any(item.cohort_group in names for item in outstanding)):
-            review.wait_cause, review.group = HoldCause.RARE_COHORT, names[0]
-            review.awaited_cohorts = names if can_ask else []
+        if self._await_cohorts(names):
             return None
         if not self._is_format_4 and (name := groups.find_large_rise(review.groups, names)):
             review.group = name
@@ -331,7 +356,7 @@ class ValidationReviewer(Reviewer):
             gate, review.groups, tolerance, since_seconds
         )
         oldest_seconds = self._now_seconds - groups.get_max_latency(gate, settings)
-        is_expected = any(item.time_seconds > oldest_seconds for item in outstanding)
+        is_expected = any(item.time_seconds > oldest_seconds for item in self._list_outstanding())
         if is_expected and (review.group or is_waiting_free):
             review.wait_cause = HoldCause.SLOW_DEVICES
             return None
