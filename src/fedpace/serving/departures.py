@@ -3,6 +3,7 @@
 The census notices an outage only after many minutes, in which training forgets the absent devices.
 """
 
+import math
 from collections import Counter, defaultdict
 from collections.abc import Sequence
 from typing import NamedTuple
@@ -23,6 +24,7 @@ from fedpace.serving.census.absence import (
 )
 from fedpace.serving.census.check_in_rate import is_drop_current
 from fedpace.serving.census.state import Trait
+from fedpace.serving.estimates import compute_quantile
 from fedpace.serving.formats import is_format_4
 from fedpace.serving.groups import GROUP_REPORT_COUNT
 from fedpace.serving.review import Review, get_departure_seconds
@@ -93,6 +95,7 @@ def defer_acceptance(state: LedgerState, trial: Comparison, review: Review) -> N
         review.wait_cause = HoldCause.ABSENT_DEVICES
         return
     contacts, trial_counts = [], Counter[str]()
+    probed_groups: dict[str, list[str]] = {}
     is_validation = trial.evidence == Evidence.VALIDATION
     for key, item in (state.metadata.serving.late_invitations | trial.invitations).items():
         # A release or an exclusion ends a device's requests without an outage.
@@ -101,6 +104,9 @@ def defer_acceptance(state: LedgerState, trial: Comparison, review: Review) -> N
             names += list_label_groups(state, item.device_id)
             contacts.append(_Contact(item.time_seconds, names, not item.is_for_cohort))
             trial_counts.update(names if key in trial.invitations else ())
+            if item.arm is not None and not is_format_4(state.metadata):
+                probed_groups[item.device_id] = names
+    contacts += _list_job_contacts(state, probed_groups)
     names = sorted({*_list_departed_groups(state, contacts), *list_awaited_labels(state)})
     if names := [name for name in names if trial_counts[name] < GROUP_REPORT_COUNT]:
         review.reason = None if is_validation else DecisionReason.CANCELLED
@@ -194,6 +200,24 @@ def list_departed_labels(state: LedgerState) -> list[str]:
         ):
             names.append(name)
     return names
+
+
+def _list_job_contacts(
+    state: LedgerState, groups_by_device: dict[str, list[str]]
+) -> list[_Contact]:
+    """Return, for each group, the time since which most of its devices have started a job.
+
+    A trial samples only a few probes of a busy device, so its group can be online without any.
+    """
+    times_by_name: defaultdict[str, list[float]] = defaultdict(list)
+    for device_id, names in groups_by_device.items():
+        device = state.find_device(device_id) if names else None
+        for name in names:
+            times_by_name[name].append(device.history.base_time_seconds if device else -math.inf)
+    return [
+        _Contact(compute_quantile(times, 0.5), [name], is_sampled=False)
+        for name, times in times_by_name.items()
+    ]
 
 
 def _list_departed_groups(state: LedgerState, contacts: Sequence[_Contact]) -> list[str]:
