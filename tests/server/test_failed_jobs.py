@@ -2,13 +2,16 @@
 
 import pytest
 
-from fedpace.ledger.cap_budget import compute_failure_delay, divide_cap
+from fedpace.ledger.cap_budget import FailureHistory, compute_failure_delay, divide_cap
 from fedpace.ledger.check_in import compute_wait_seconds
+from fedpace.model.schema import ModelSchema, TensorSpec
 from fedpace.policy.admission import JobAdmission
+from fedpace.protocol.messages import Feature
 from fedpace.server.failed_jobs import FailedJobs
 from tests.support.core import MemoryCoordinator
 from tests.support.raw_device import RawDevice, assert_refusal, create_payload, get_admin_json
 from tests.support.rollout import change_settings
+from tests.support.waiting import wait_until
 
 CAP_BYTES, MONTH_SECONDS = 200_000, 31 * 86400
 CAP_SETTING = f"scheduling.monthly_data_cap_bytes={CAP_BYTES}"
@@ -27,6 +30,45 @@ def test_second_refused_upload_or_reported_failure_delays_the_next_job(start_clu
         path, headers = f"check-in/{device.path_segment}", {"fedpace-failure": code}
         answers = [device.send_request(path, headers).decode_json() for _ in range(3)]
         assert [answer["action"] for answer in answers] == ["train", action, action]
+
+
+def test_failed_jobs_on_one_node_delay_the_next_job_on_the_others(start_cluster):
+    cluster = start_cluster(node_count=3, settings=[CAP_SETTING, "policy.name=fedbuff"])
+    first, *others = (RawDevice(cluster.connection, "meter", f"node{n}") for n in (1, 2, 3))
+    base, payload = first.check_in(), create_payload(float("nan"))
+    for _ in range(2):
+        assert_refusal(first.upload_payload(base, payload), "non_finite")
+    wait_until(lambda: [item.check_in()["action"] for item in others] == ["wait", "wait"])
+
+
+def test_failed_job_is_priced_with_a_float32_upload():
+    """The clients send a non-finite update in that encoding, whichever the job names."""
+    coordinator, waits = MemoryCoordinator(schema=ModelSchema((TensorSpec("w", (50_000,)),))), []
+    for encoding in ("int16", "int8"):
+        change_settings(coordinator, "scheduling.monthly_data_cap_bytes=100000000")
+        change_settings(coordinator, f"scheduling.upload_encoding={encoding}")
+        now_seconds = coordinator.get_time()
+        failures = FailureHistory(10**6, now_seconds, is_last_job=True)
+        arguments = JobAdmission(), None, frozenset([Feature.COMPACT]), now_seconds
+        waits.append(compute_wait_seconds(coordinator.state, *arguments, failures=failures))
+    assert waits[0] == waits[1] < 86400
+
+
+def test_history_of_another_node_replaces_only_an_earlier_one():
+    coordinator, failed_jobs = MemoryCoordinator(), FailedJobs()
+    start_seconds = coordinator.get_time()
+
+    def merge_history(job_count, seconds, is_last_job):
+        history = FailureHistory(job_count, start_seconds + seconds, is_last_job)
+        failed_jobs.merge_history(coordinator.state.metadata, "meter", history)
+        result = failed_jobs.find_history("meter")
+        return result.job_count, round(result.time_seconds - start_seconds), result.is_last_job
+
+    assert merge_history(5, 1, True) == (5, 1, True)
+    assert merge_history(5, 1, False) == merge_history(5, 1, True) == (5, 1, False)
+    assert merge_history(4, 0, False) == (5, 1, False)
+    assert merge_history(1, 2, True) == (5, 2, True)  # From a node that has restarted.
+    assert merge_history(1, MONTH_SECONDS, True) == (1, MONTH_SECONDS, True)
 
 
 def test_first_failed_job_of_a_month_delays_nothing_in_any_cluster():

@@ -44,7 +44,7 @@ class FailureHistory(NamedTuple):
 
     job_count: int  # In the month of the last one.
     time_seconds: float  # Of the last one.
-    is_last_job: bool  # The node has offered no job since.
+    is_last_job: bool  # No job was offered since.
 
 
 @functools.lru_cache(maxsize=16)
@@ -100,8 +100,8 @@ def compute_failure_delay(
 ) -> float:
     """Return the time between a month's failed job number `failure_count` and the next job.
 
-    The reserve covers the first ones, of which each node may have seen as many. After those, and
-    never after the very first, the allowance must grow by a job.
+    The reserve covers the first ones, of which each node may have seen as many if their messages
+    were lost. After those, and never after the very first, the allowance must grow by a job.
     """
     if failure_count == 1 or failure_count * node_count * job_bytes <= _RESERVE_SHARE * cap_bytes:
         return 0.0

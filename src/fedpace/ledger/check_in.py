@@ -190,6 +190,8 @@ def _compute_job_wait(
     wait_seconds = compute_wait(upload_bytes=upload_bytes, download_bytes=download_bytes)
     # An update that was accepted after the failure has reported its traffic.
     if failures and not (device and device.history.arrival_time_seconds > failures.time_seconds):
+        # The clients send an update that the job's encoding cannot hold as float32.
+        upload_bytes = get_payload_length(metadata.schema, Encoding.FLOAT32)
         delay_seconds = cap_budget.compute_failure_delay(
             _get_cap_budget(metadata),
             metadata.settings.scheduling.monthly_data_cap_bytes,

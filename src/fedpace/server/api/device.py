@@ -20,6 +20,7 @@ from fedpace.server.http.deadline import add_deadline
 from fedpace.server.http.downloads import build_download_response
 from fedpace.server.http.routing import Route, get_model_prefix
 from fedpace.server.ingest.uploads import UPDATE_PATTERN
+from fedpace.server.replica.failed_job_exchange import FailedJobExchange
 from fedpace.server.replica.receipts import build_receipt, find_update
 from fedpace.server.replica.view import ViewReader
 from fedpace.server.services import Services
@@ -37,6 +38,8 @@ class DeviceApi:
         self._validation = ValidationService(services.replica)
         self.check_ins = CheckInService(services, self._validation)
         self.check_ins.failure_reports.register_query(services.broadcast)
+        jobs = services.activity.failed_jobs
+        jobs.on_change = FailedJobExchange(services.replica, services.broadcast, jobs).queue_history
         self._check_in_endpoint = CheckInEndpoint(
             services.replica.state.schema, services.authenticator, reader, channel, services.window
         )
