@@ -139,7 +139,7 @@ async def test_job_failure_does_not_replace_the_failure_of_a_version(run_script,
 
 @pytest.mark.parametrize(("failing_value", "version"), [(1, "5"), (3, "6")])
 async def test_failed_validation_names_its_model_and_the_cycle_continues(
-    run_script, failing_value, version
+    run_script, nodes, failing_value, version
 ):
     def validate(tensors):
         if tensors["mean"][0] == failing_value:
@@ -151,10 +151,14 @@ async def test_failed_validation_names_its_model_and_the_cycle_continues(
     headers = await run_script(
         *responses,
         format_response(200, CANDIDATE),
+        format_response(200, b'{"status":"recorded"}'),
         validate=validate,
         install=installations.install_model,
     )
     assert headers == [{}, {"failure": "inference", "failed-version": version}]
+    (report,) = [item for item in nodes.requests if "/validations/" in item.head]
+    losses = [report.headers[f"fedpace-{name}-loss"] for name in ("served", "candidate")]
+    assert losses == (["nan", "1.0"] if failing_value == 1 else ["1.0", "nan"])
     assert installations.versions == [5]
 
 

@@ -232,3 +232,61 @@ def test_new_policy_starts_from_the_last_version_that_a_removed_hook_accepted():
     change_settings(coordinator, "evaluation.hook=", "policy.options.gain=0.5")
     publish_update(coordinator)
     np.testing.assert_array_equal(coordinator.read_checkpoint().training, 1.5)
+
+
+def publish_loss(coordinator, loss):
+    """Return the new version, which the hook has accepted with `loss`."""
+    publish_update(coordinator)
+    metadata = coordinator.state.metadata
+    evaluation = build_evaluation(metadata, metadata.versions[metadata.version], loss)
+    assert evaluation.is_accepted and coordinator.apply_record(evaluation)
+    return metadata.version
+
+
+def create_scored_fleet(*assignments):
+    """The stable version has the hook loss 1."""
+    coordinator = create_fleet(HOOK, "rollout.report_count=0", *assignments)
+    coordinator.state.metadata.inference_scores = {"loss": 1.0, "best_loss": 1.0}
+    return coordinator
+
+
+@pytest.mark.parametrize("action", ["promote", "pin"])
+@pytest.mark.parametrize("assignment", [HOOK, "validation.mode=required"])
+def test_release_does_not_replace_a_stable_version_that_it_was_not_compared_with(
+    assignment, action
+):
+    coordinator = create_fleet(assignment, "rollout.report_count=0")
+    publish_update(coordinator)
+    change_channels(coordinator, "promote", version=2, stage="10%")
+    options = {"stage": ""} if action == "promote" else {"is_pinned": True}
+    change_channels(coordinator, action, version=1, **options)
+    if action == "pin":
+        change_channels(coordinator, "unpin")
+    assert apply_due_record(coordinator, STAGE_SECONDS) == "abort"
+
+
+@pytest.mark.parametrize(("loss", "expected"), [(1.4, "abort"), (1.04, "promote")])
+def test_release_must_meet_a_lowered_limit_of_the_hook(loss, expected):
+    coordinator = create_scored_fleet("evaluation.max_regression_ratio=0.5")
+    publish_loss(coordinator, loss)
+    assert apply_due_record(coordinator) == "promote"
+    change_settings(coordinator, "evaluation.max_regression_ratio=0.05")
+    assert apply_due_record(coordinator, STAGE_SECONDS) == expected
+
+
+@pytest.mark.parametrize(("loss", "is_kept"), [(1.4, False), (1.04, True)])
+def test_candidate_must_meet_a_lowered_limit_of_the_hook(loss, is_kept):
+    coordinator = create_scored_fleet(
+        "evaluation.max_regression_ratio=0.5", "validation.mode=required"
+    )
+    publish_loss(coordinator, loss)
+    change_settings(coordinator, "evaluation.max_regression_ratio=0.05")
+    assert bool(coordinator.state.gate.list_candidates()) == is_kept
+
+
+def test_promotion_of_a_replaced_version_keeps_the_best_loss_of_the_hook():
+    coordinator = create_scored_fleet("rollout.promotion=manual")
+    version = publish_loss(coordinator, 1.04)
+    publish_loss(coordinator, 1.039)
+    change_channels(coordinator, "promote", version=version, stage="")
+    assert coordinator.state.metadata.inference_scores == {"loss": 1.04, "best_loss": 1.0}

@@ -22,7 +22,7 @@ from fedpace.client.job import Job, TrainingResult, ValidationResult
 from fedpace.errors import FedpaceError, InputError, UnavailableError
 from fedpace.model.schema import Vector
 from fedpace.protocol.messages import CheckIn, FailureCode, Feature
-from fedpace.protocol.metrics import ModelMetrics
+from fedpace.protocol.metrics import NO_METRICS, ModelMetrics
 from fedpace.protocol.reasons import Reason, RefusedError
 
 Tensors = dict[str, Vector]
@@ -31,6 +31,7 @@ TrainFunction = Callable[[Job], TrainingResult | None]
 # Returns at least the mean loss and the number of rows. Consecutive calls must use the same rows,
 # and the device must never train on them.
 ValidateFunction = Callable[[Tensors], ValidationResult | tuple[float, int]]
+_Score = tuple[float, int, ModelMetrics]  # The loss, the number of rows, and the metrics.
 
 # The fleet has moved on, or local training diverged on this version. The next job may succeed.
 _OBSOLETE_REASONS = frozenset(
@@ -265,18 +266,22 @@ class _Runner:
         except FedpaceError as error:
             await self._abandon_validation(error)
             return
-        results: list[tuple[float, int, ModelMetrics]] = []
-        try:
-            await self._call_function(
-                lambda: results.extend(_score_model(validate, item) for item in (served, candidate))
-            )
-        except JobFailedError as error:
-            version = check_in.candidate_version if results else check_in.inference_version
-            self._report_failure(error, version)
-            return
-        (served_loss, sample_count, served_metrics), (candidate_loss, _, candidate_metrics) = (
-            results
-        )
+        outcomes = await self._call_function(partial(_score_models, validate, served, candidate))
+        versions, results = (check_in.inference_version, check_in.candidate_version), []
+        for version, outcome in zip(versions, outcomes, strict=False):
+            if not isinstance(outcome, JobFailedError):
+                results.append(outcome)
+                continue
+            self._report_failure(outcome, version)
+            if outcome.code is not FailureCode.INFERENCE:
+                return
+            # Without a report, the devices that can run the candidate would decide alone.
+            results.append((math.nan, 0, NO_METRICS))
+        served_loss, sample_count, served_metrics = results[0]
+        candidate_loss, candidate_count, candidate_metrics = results[1]
+        if any(isinstance(outcome, JobFailedError) for outcome in outcomes):
+            sample_count = max(sample_count, candidate_count)
+            served_metrics = candidate_metrics = NO_METRICS
         if not sample_count:
             return
         try:
@@ -360,7 +365,20 @@ class _Runner:
             should_resume = True
 
 
-def _score_model(validate: ValidateFunction, tensors: Tensors) -> tuple[float, int, ModelMetrics]:
+def _score_models(validate: ValidateFunction, *models: Tensors) -> list[_Score | JobFailedError]:
+    """A failure other than `inference` concerns no model, and ends the list."""
+    outcomes: list[_Score | JobFailedError] = []
+    for tensors in models:
+        try:
+            outcomes.append(_score_model(validate, tensors))
+        except JobFailedError as error:
+            outcomes.append(error)
+            if error.code is not FailureCode.INFERENCE:
+                break
+    return outcomes
+
+
+def _score_model(validate: ValidateFunction, tensors: Tensors) -> _Score:
     """The scores are counted at once, because the next call may overwrite their array."""
     if not isinstance(result := validate(tensors), ValidationResult):
         loss, sample_count = result

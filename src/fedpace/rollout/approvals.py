@@ -6,6 +6,8 @@ from fedpace.ledger.state import Metadata
 from fedpace.rollout.state import Approval, Offer
 from fedpace.serving import requests
 
+NO_APPROVAL = Approval("", is_gated=False, is_validated=False)
+
 
 def build_approval(metadata: Metadata) -> Approval | None:
     """Describe the gate in force. Format 4 stores no approvals."""

@@ -26,6 +26,7 @@ from fedpace.rollout.settings import MAX_STAGE_COUNT
 from fedpace.rollout.state import Abort, Channels, Offer, Pin, Release
 from fedpace.rollout.withdrawals import record_withdrawal
 from fedpace.serving.groups import reset_accepted_changes
+from fedpace.serving.hook_review import exceeds_lowered_limit, find_accepted_scores
 from fedpace.serving.regressions import copy_regressions, derive_regressions
 
 FORMAT_MESSAGE = "pins and channels need format_version=4, so every member must run this release"
@@ -79,11 +80,14 @@ def set_stable_version(metadata: Metadata, offer: Offer) -> None:
     Unless the gate itself has made it, the caller restarts the gate, whose evidence compares with
     the previous stable weights.
     """
+    has_new_weights = offer.weights.digest != metadata.inference.digest
     metadata.inference_version, metadata.inference = offer.version, offer.weights
     metadata.inference_scores, channels = offer.scores, metadata.channels
     channels.accepted = None
     if (release := channels.release) is not None and release.offer.version > offer.version:
         release.trial = stage_trials.create_trial(metadata, release.trial.stage)
+        if has_new_weights and metadata.format_version >= 5:
+            _replace_offers(channels, approval=approvals.NO_APPROVAL)
     else:
         channels.release = None
 
@@ -95,6 +99,11 @@ def observe_settings(state: LedgerState, previous: Settings) -> None:
         returns.observe_settings(state, previous)
         if approvals.are_limits_stricter(metadata.settings, previous):
             channels.accepted = None
+        if (release := channels.release) and exceeds_lowered_limit(
+            metadata, previous, release.offer.scores
+        ):
+            approval = release.offer.approval or approvals.NO_APPROVAL
+            _replace_offers(channels, approval=msgspec.structs.replace(approval, hook=""))
         ratio = metadata.settings.validation.max_regression_ratio
         if ratio != previous.validation.max_regression_ratio:  # The gate has reset its sums too.
             _replace_offers(channels, regressions=None)
@@ -121,7 +130,8 @@ def find_offer(metadata: Metadata, record: ChannelRecord) -> Offer | None:
     offer = offers.get(record.version, Offer(record.version, weights))
     if record.version not in offers and metadata.format_version >= 5:
         sums = derive_regressions(metadata.serving, record.version, metadata.inference_version)
-        offer = Offer(record.version, weights, regressions=sums)
+        scores = find_accepted_scores(metadata, record.version)
+        offer = Offer(record.version, weights, scores, regressions=sums)
     # An operator overrules the gate in force, and the coordinator does not.
     approval = offer.approval if record.cause else approvals.build_approval(metadata)
     return msgspec.structs.replace(offer, weights=weights, approval=approval)

@@ -11,6 +11,7 @@ from collections.abc import Sequence
 from typing import NamedTuple
 
 from fedpace.ledger.records import LOSS_NAME, HookLosses
+from fedpace.ledger.settings import Settings
 from fedpace.ledger.state import Metadata
 from fedpace.serving.estimates import limit_loss
 
@@ -54,13 +55,35 @@ def review_version(
     reviewer = _Reviewer(metadata, losses)
     try:
         best_loss = min(loss, reviewer.compute_best_loss())
-        ratio = metadata.settings.evaluation.max_regression_ratio
-        is_accepted = loss <= best_loss + ratio * abs(best_loss) or reviewer.is_always_better(loss)
+        is_accepted = _is_within_limit(metadata, loss, best_loss) or reviewer.is_always_better(loss)
     except _FailedCallError:
         return HookVerdict({}, False)
     if reviewer.noise_ratio:
         scores[NOISE_RATIO_NAME] = reviewer.noise_ratio
     return HookVerdict(scores | {BEST_LOSS_NAME: best_loss}, is_accepted)
+
+
+def exceeds_lowered_limit(metadata: Metadata, previous: Settings, scores: dict[str, float]) -> bool:
+    """Return whether the change from `previous` makes the hook refuse accepted `scores`."""
+    ratio = metadata.settings.evaluation.max_regression_ratio
+    return (
+        ratio < previous.evaluation.max_regression_ratio
+        and BEST_LOSS_NAME in scores
+        and not _is_within_limit(metadata, scores[LOSS_NAME], scores[BEST_LOSS_NAME])
+    )
+
+
+def find_accepted_scores(metadata: Metadata, version: int) -> dict[str, float]:
+    """Return the scores with which the hook in force has accepted `version`, if it has."""
+    hook = metadata.settings.evaluation.hook
+    for item in reversed(metadata.evaluations if hook else []):
+        if item.version == version and item.is_accepted and item.hook in ("", hook):
+            return item.scores
+    return {}
+
+
+def _is_within_limit(metadata: Metadata, loss: float, best_loss: float) -> bool:
+    return loss <= best_loss + metadata.settings.evaluation.max_regression_ratio * abs(best_loss)
 
 
 class _Reviewer:

@@ -34,6 +34,7 @@ from fedpace.serving.census import panel
 from fedpace.serving.estimates import limit_loss
 from fedpace.serving.formats import is_format_4
 from fedpace.serving.hook import has_valid_verdict, record_evaluation
+from fedpace.serving.hook_review import exceeds_lowered_limit
 from fedpace.serving.loss_level import record_norms
 from fedpace.serving.state import (
     INITIAL_STRICTNESS,
@@ -146,6 +147,10 @@ def apply_settings(state: LedgerState, previous: Settings) -> None:
         metadata.inference_scores, gate.hook_candidate = {}, None
         if hook:
             trials.cancel_trial(metadata)
+    if not is_format_4(metadata) and any(
+        exceeds_lowered_limit(metadata, previous, item.scores) for item in gate.list_candidates()
+    ):
+        trials.cancel_trial(metadata)
     ratio = previous.validation.max_reports_per_hour / settings.max_reports_per_hour
     budget.rescale_validation_debt(gate, ratio, now_seconds)
     budget.restart_age(gate)

@@ -1,0 +1,15 @@
+# A candidate that many validators could not run was accepted
+
+**Found by** an independent tester (a model), gate and roll-out.
+
+**How it showed.** On 40% of the devices, `validate` raised `JobFailedError("inference")` for the candidate. The gate and a stage accepted it. With a NaN loss instead, both refused it.
+
+**Cause.** The Python runner sent the failure with its next check-in, and no report. That failure counts only against a release that the device has, so the other devices decided alone.
+
+**Fix.** The runner reports a NaN loss for a model that raises `inference`. It does so for the served model too, or random failures would count only against the candidate. If both fail, it reports nothing.
+
+**Limit.** Other firmware must send that NaN itself, as the protocol now says. The coordinator does not turn a failure into a report: it lacks the served loss, and firmware before 0.5.0 names no version.
+
+**Cost.** A device that cannot run the served model also scores the candidate.
+
+**Test.** `test_failed_validation_names_its_model_and_the_cycle_continues`.
