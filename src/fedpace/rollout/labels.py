@@ -130,6 +130,9 @@ def apply_label_record(state: LedgerState, record: LabelRecord) -> bool:
     state.metadata.labels = plan.catalog
     is_returned = was_excluded & ~find_excluded_sets(state)[plan.set_indexes]
     record_returns(state, int(np.count_nonzero(is_returned)))
+    # As after an inclusion. Without a gate, it needed no device, and a running step may read it.
+    if is_returned.any() and state.metadata.serving.is_gated and state.format_version >= 5:
+        state.metadata.channels.accepted = None
     update_census(state, [change.shard_index for change in plan.shard_changes])
     update_trial(state)
     discard_unused_labels(state.metadata)

@@ -7,10 +7,11 @@ from fedpace.ledger.machine import get_rules
 from fedpace.ledger.records import JobRecord
 from fedpace.ledger.state import LedgerState
 from fedpace.protocol.messages import Feature
-from fedpace.rollout.membership import can_validate_for_gate
+from fedpace.rollout.membership import can_validate_for_gate, is_excluded
 from fedpace.serving.census import panel
+from fedpace.serving.formats import is_format_4
 from fedpace.serving.lost_jobs import is_job_sampled
-from fedpace.serving.requests import find_probed_trial, has_new_profile
+from fedpace.serving.requests import find_probed_trial, has_new_profile, has_validators
 from fedpace.serving.usage import is_within_cap
 
 # In a smaller panel, one device can decide when the fleet counts as known.
@@ -25,7 +26,13 @@ def should_ask_device(
     if not get_rules(metadata).should_log_validator(state, device_id, cohort, now_seconds):
         return False
     if not can_validate_for_gate(state, device_id):
-        return False
+        # The only validators can be in the canary of every release, so one announces itself.
+        is_unknown = metadata.serving.silence_seconds is None and not has_validators(metadata)
+        return (
+            is_unknown
+            and not is_format_4(metadata)
+            and not is_excluded(state, compute_device_key(device_id))
+        )
     # Without a candidate, the request only announces the device, and costs it nothing.
     is_announcement = not metadata.gate.list_candidates()
     return is_announcement or is_within_cap(state, device_id, features, now_seconds)

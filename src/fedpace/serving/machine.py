@@ -19,6 +19,7 @@ from fedpace.ledger.rows import Rows
 from fedpace.ledger.settings import Settings
 from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.ledger.updates import RESOLUTION_DTYPE, Outcome, get_role_norms
+from fedpace.rollout.membership import can_validate_for_gate
 from fedpace.serving import (
     broken_devices,
     budget,
@@ -235,6 +236,8 @@ def apply_request(state: LedgerState, record: ValidationRequestRecord) -> bool:
     trial = gate.get_trial(Evidence.VALIDATION)
     if trial is None or not requests.needs_validator(state, trial, device_id, cohort, now_seconds):
         return True
+    if not (is_format_4(metadata) or can_validate_for_gate(state, device_id)):
+        return True
     invitation = _create_invitation(state, device_id, record.time_seconds)
     if not is_format_4(metadata):
         invitation.usual_delay_seconds = requests.get_usual_delay(state, device_id)
@@ -410,9 +413,17 @@ def _count_silence(metadata: Metadata) -> None:
         return
     if gate.next_evidence == Evidence.PROBES and requests.needs_confirmation(metadata):
         return  # Nobody is asked.
-    if requests.is_confirming(gate) and metadata.channels.release is not None:
-        return  # The few validators may all be in the canary channel.
     max_seconds = _MAX_SILENT_GAP_SHARE * settings.validator_timeout_seconds
+    if (
+        metadata.channels.release
+        and not is_format_4(metadata)
+        and requests.has_validators(metadata)
+    ):
+        # They may all be in the canary channel. Half of the long timeout remains for afterwards.
+        if requests.is_confirming(gate) or not gate.has_reports:
+            return
+        remaining_seconds = settings.validator_timeout_seconds / 2 - (gate.silence_seconds or 0.0)
+        max_seconds = min(max_seconds, max(remaining_seconds, 0.0))
     if not gate.has_reports:
         max_seconds = min(max_seconds, settings.maximum_interval_seconds / 2)
     gap_seconds = min(metadata.time_seconds - previous_seconds, max_seconds)

@@ -1,0 +1,15 @@
+# Validators in the canary counted as silent, and never got their veto back
+
+**Found** by an independent tester (a model), roll-out and gate.
+
+**Symptom.** Under `fedbuff` in mode `auto`, only a lab's devices validated, and the plan began with that lab. One release outlasted `validation.validator_timeout_seconds`, and validation ended. Every later version entered the canary before the lab's next check-in, so validation never resumed, and versions with three times the lab's loss became stable.
+
+**Cause.** The gate cannot ask a canary device, which lacks the stable version. It still counted that time as silence, except during a confirmation. A canary device could not announce validation either.
+
+**Fix.** From format 5 on, silence during a release counts only up to half of the timeout, so that the validators have the other half afterwards. The short timeouts do not run at all. While no validator is known, a canary device announces itself, and the state machine sends it no request.
+
+**Rejected, by reasoning only.** Counting no silence during a release. Validators that have really left also stall the stage, and `validators_silent` would then never be raised.
+
+**Cost.** Validators that have left hold the gate until the release ends, and for half of the timeout after it. A canary's first announcement aborts a release whose stages need no reports, as that of any other device does.
+
+**Test.** The first two tests of `tests/rollout/test_unasked_validators.py`.
