@@ -177,9 +177,10 @@ def test_next_stage_decides_from_its_own_devices(get_loss, expected_count, expec
     )
     assert len(asked_ids) == expected_count
     assert set(asked_ids) <= set(NORTH) - canary_ids
-    if expected_action == "promote":  # Only an abort may cut the stage short.
+    is_early = expected_action == "abort" and expected_count < 256
+    if not is_early:  # Only significant harm may cut the stage short.
         assert apply_due_record(coordinator) is None
-    delay_seconds = STAGE_SECONDS if expected_action == "promote" else 0.0
+    delay_seconds = 0.0 if is_early else STAGE_SECONDS
     assert apply_due_record(coordinator, delay_seconds) == expected_action
 
 

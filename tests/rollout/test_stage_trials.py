@@ -1,6 +1,8 @@
 """A stage's trial: whom it asks, how many reports it needs, and what it concludes from them."""
 
+import itertools
 import math
+import random
 
 import pytest
 
@@ -8,8 +10,11 @@ from fedpace.ledger import records
 from fedpace.ledger.devices import compute_device_key
 from fedpace.monitoring.rollout import summarize_rollout
 from fedpace.monitoring.rollout_tables import _describe_plan
-from fedpace.rollout import counts
+from fedpace.protocol.messages import FailureCode
+from fedpace.rollout import counts, stage_trials
+from fedpace.rollout.failures import FailureTally
 from fedpace.rollout.membership import compute_position
+from fedpace.rollout.stage_review import compute_rank
 from fedpace.serving.state import FailureHistory, FailureKind
 from tests.support.core import MemoryCoordinator
 from tests.support.rollout import change_channels, change_settings, publish_update, store_labels
@@ -112,7 +117,9 @@ def test_late_reports_reopen_a_stage_that_has_passed():
     coordinator = start_release()
     slow_requests = list(request_validations(coordinator, NORTH, 1.0))
     coordinator.get_time = lambda: 950.0
-    collect_reports(coordinator, lambda _: 0.9)
+    names = [name for name in NORTH if name not in dict(slow_requests)]
+    for request in itertools.islice(request_validations(coordinator, names), 32):
+        assert coordinator.apply_record(build_report(coordinator, *request, (1.0, 0.9)))
     for request in slow_requests:
         assert coordinator.apply_record(build_report(coordinator, *request, (1.0, 2.0)))
     assert apply_due_record(coordinator, STAGE_SECONDS) == "abort"
@@ -267,3 +274,67 @@ def test_stage_requests_count_toward_the_budget_of_validations():
     publish_update(coordinator)
     assert len(collect_reports(coordinator, lambda _: 0.9)) == 32
     assert coordinator.state.metadata.serving.budget_time_seconds > 31 * 3600
+
+
+def collect_uneven_reports(coordinator, device_ids, period_ratio, get_candidate_loss):
+    """Every other device checks in `period_ratio` times as often. Two long periods pass."""
+    generator, check_ins = random.Random(0), []
+    for index, name in enumerate(device_ids):
+        period = 1 / period_ratio if index % 2 else 1.0
+        phase = period * generator.random()
+        check_ins += [(phase + period * step, index, name) for step in range(round(2 / period))]
+    request_count = 0
+    for _, index, name in sorted(check_ins):
+        for request in request_validations(coordinator, [name]):
+            losses = 1.0, get_candidate_loss(is_frequent=bool(index % 2))
+            assert coordinator.apply_record(build_report(coordinator, *request, losses))
+            request_count += 1
+    return request_count
+
+
+@pytest.mark.parametrize("period_ratio", [1, 12, 72])
+@pytest.mark.parametrize(("rare_loss", "expected_action"), [(1.6, "abort"), (1.1, "promote")])
+def test_frequent_devices_do_not_fill_the_sample(period_ratio, rare_loss, expected_action):
+    coordinator = start_pilot_release(PILOTS[:1])
+    request_count = collect_uneven_reports(
+        coordinator, SOUTH, period_ratio, lambda is_frequent: 0.7 if is_frequent else rare_loss
+    )
+    assert apply_due_record(coordinator, STAGE_SECONDS) == expected_action
+    assert request_count < len(SOUTH) / 2
+
+
+def test_displaced_reports_do_not_fill_a_trial(monkeypatch):
+    monkeypatch.setattr(stage_trials, "_MAX_REQUEST_COUNT", 40)
+    coordinator = start_pilot_release(PILOTS[:1])
+    asked_ids = collect_reports(coordinator, lambda _: 0.9, SOUTH + SOUTH)
+    trial = coordinator.state.metadata.channels.release.trial
+    assert len(set(asked_ids)) == len(asked_ids) > len(trial.losses) == 40
+    assert set(sorted(SOUTH, key=lambda name: compute_rank(trial, name))[:32]) < set(trial.losses)
+
+
+@pytest.mark.parametrize(
+    ("assignment", "active_count", "failed_count", "expected_action"),
+    [
+        ("jobs.excluded=[]", 0, 20, "abort"),
+        ("jobs.excluded=[]", 100, 20, "abort"),
+        ("jobs.excluded=[]", 100, 4, "promote"),
+        ("jobs.excluded=[]", 0, 2, "promote"),
+        ("jobs.excluded=['region=north']", 0, 20, "promote"),
+        ("rollout.max_failure_share=1", 0, 20, "promote"),
+    ],
+)
+def test_labelled_devices_without_updates_do_not_dilute_failures(
+    assignment, active_count, failed_count, expected_action
+):
+    """The `active_count` first updates come during the stage, and are under 10% of the fleet's."""
+    coordinator, tally = create_fleet("rollout.report_count=0", assignment), FailureTally()
+    state = coordinator.state
+    coordinator.upload_updates(*((name, 1, 1.0) for name in SOUTH))
+    change_channels(coordinator, "promote", stage="region=north")
+    for name in NORTH[:failed_count]:
+        tally.add_failure(state, name, FailureCode.INFERENCE)
+    assert coordinator.apply_record(tally.take_record("first", state.incarnations["first"], 1.0))
+    assert apply_due_record(coordinator) is None
+    coordinator.upload_updates(*((name, 1, 1.0) for name in ["other", *NORTH[:active_count]]))
+    coordinator.publish_version()
+    assert apply_due_record(coordinator, STAGE_SECONDS) == expected_action

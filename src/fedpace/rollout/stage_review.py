@@ -3,14 +3,21 @@
 The number of reports doubles until a confidence bound decides. A small stage cannot supply that
 many, so the estimate itself decides once half of its devices have reported. That verdict is
 provisional: further devices are still asked, and the ledger does not know all of them.
+
+Devices that check in often report first. The sample therefore consists of the reports with the
+lowest ranks, and a device with a lower one is asked for as long as the stage lasts.
 """
 
 import math
+from functools import partial
 
+from msgspec.structs import replace
+
+from fedpace.ledger.devices import compute_device_key
 from fedpace.ledger.settings import Settings
 from fedpace.rollout.state import StageEstimate, StageTrial
 from fedpace.serving.estimates import MAX_LOSS, LossPair, Mean, estimate_paired_losses
-from fedpace.serving.failures import compare_report_failures
+from fedpace.serving.failures import FailureTest, compare_report_failures
 from fedpace.serving.state import ServingGate
 
 # The number of reports doubles up to this multiple of `report_count`, so there are four reviews.
@@ -21,15 +28,29 @@ MIN_SCORED_COUNT = 8  # The standard error of fewer reports is unreliable.
 _MAX_CHANGE_RATIO = 1e6  # It keeps the change of a stable loss of 0 finite.
 
 
+def compute_rank(trial: StageTrial, device_id: str) -> int:
+    """Return a uniform 32-bit hash that differs between trials."""
+    return compute_device_key(device_id)[1] * (2 * (trial.first_number or 0) + 1) % 2**32
+
+
 def estimate_change(trial: StageTrial, tolerance: float, gate: ServingGate) -> StageEstimate | None:
-    """Return None without a usable report."""
-    pairs = [LossPair(1.0, *item) for item in trial.losses.values() if _is_usable(*item)]
-    if not pairs:
+    """Return None without a usable report. Non-finite losses also count outside the sample."""
+    device_ids = [key for key, losses in trial.losses.items() if _is_usable(*losses)]
+    if not device_ids:
         return None
-    report_count, test = (
-        len(pairs),
-        compare_report_failures(gate, trial.losses.values(), is_stage=True),
-    )
+    device_ids.sort(key=partial(compute_rank, trial))
+    test = compare_report_failures(gate, trial.losses.values(), is_stage=True)
+    size = trial.required_count or len(device_ids)
+    while True:  # Further reports replace those that the estimate discards.
+        pairs = [LossPair(1.0, *trial.losses[key]) for key in device_ids[:size]]
+        estimate = _estimate_sample(pairs, test, tolerance)
+        if size >= len(device_ids) or estimate.report_count >= trial.required_count:
+            return replace(estimate, max_rank=compute_rank(trial, device_ids[len(pairs) - 1]))
+        size += trial.required_count - estimate.report_count
+
+
+def _estimate_sample(pairs: list[LossPair], test: FailureTest, tolerance: float) -> StageEstimate:
+    report_count = len(pairs)
     is_clear = test.is_worse or test.is_unexplained
     if not is_clear:
         pairs = [pair for pair in pairs if pair.candidate < MAX_LOSS] or pairs
@@ -72,13 +93,10 @@ def review_trial(trial: StageTrial, settings: Settings) -> None:
         trial.is_worse = False
         return
     is_worse = shows_harm(estimate, settings)
-    is_decided = count >= max_count or (
-        (estimate.has_failures and not estimate.are_failures_unclear)
-        or (
-            count >= MIN_SCORED_COUNT
-            and abs(estimate.change - tolerance) > CRITICAL_SCORE * estimate.standard_error
-            and (estimate.change > tolerance or not estimate.are_failures_unclear)
-        )
+    is_decided = (estimate.has_failures and not estimate.are_failures_unclear) or (
+        count >= MIN_SCORED_COUNT
+        and abs(estimate.change - tolerance) > CRITICAL_SCORE * estimate.standard_error
+        and (estimate.change > tolerance or not estimate.are_failures_unclear)
     )
     if not is_decided and count >= trial.required_count:
         trial.required_count = min(2 * trial.required_count, max_count)

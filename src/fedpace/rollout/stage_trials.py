@@ -10,6 +10,7 @@ after `validation.maximum_interval_seconds` continues under a new number.
 
 import math
 from collections.abc import Set
+from functools import partial
 from itertools import islice
 
 from fedpace.ledger.devices import compute_device_key
@@ -61,19 +62,23 @@ def update_trial(state: LedgerState, *, has_same_selection: bool = False) -> Non
         return
     counter = DeviceCounter(state)
     release.device_count = counter.count_canary(release)
+    release.idle_count = counter.count_idle(release, metadata.settings.jobs.excluded)
     count = counter.count_added(release, stage, metadata.settings.jobs.excluded).minimum
     if has_same_selection:
         release.trial.sampled_count += count - release.trial.device_count
     elif not release.trial.is_final:
         _follow_selection(state, release, count)
     release.trial.device_count = count
-    stage_review.review_trial(release.trial, metadata.settings)
+    _review_trial(metadata, release.trial)
 
 
 def observe_version(state: LedgerState) -> None:
     """Devices without labels become known by their updates, so a young fleet's stages grow."""
     release = state.metadata.channels.release
-    if release is not None and len(state.devices) > _GROWTH_RATIO * release.known_count:
+    if release is not None and (
+        len(state.devices) > _GROWTH_RATIO * release.known_count
+        or _is_idle_count_outdated(state, release)
+    ):
         update_trial(state, has_same_selection=True)
 
 
@@ -121,7 +126,7 @@ def apply_request(state: LedgerState, record: StageRequestRecord) -> bool:
         if trial.start_seconds is None:
             trial.start_seconds = record.time_seconds
         budget.charge_report(metadata.serving, metadata.settings.validation, record.time_seconds)
-        stage_review.review_trial(trial, metadata.settings)
+        _review_trial(metadata, trial)
     return True
 
 
@@ -135,8 +140,10 @@ def apply_report(metadata: Metadata, record: ValidationReportRecord) -> bool:
     losses = limit_loss(record.served_loss), limit_loss(record.candidate_loss)
     trial.losses[record.device_id] = losses
     if not trial.is_final:
+        if len(trial.losses) > _MAX_REQUEST_COUNT and not _lacks_reports(trial):
+            del trial.losses[max(trial.losses, key=partial(stage_review.compute_rank, trial))]
         _update_estimate(metadata, trial)
-        stage_review.review_trial(trial, metadata.settings)
+        _review_trial(metadata, trial)
     return True
 
 
@@ -156,6 +163,16 @@ def get_estimate(trial: StageTrial) -> StageEstimate | None:
     return trial.estimate or stage_review_format_4.estimate_change(trial)
 
 
+def _is_idle_count_outdated(state: LedgerState, release: Release) -> bool:
+    """Return whether the fleet's new devices could change a verdict on the canary's failures."""
+    active_count = release.device_count - release.idle_count
+    return (
+        release.idle_count > 0
+        and len(release.failed_keys) > state.settings.rollout.max_failure_share * active_count
+        and len(state.devices) - release.known_count > (_GROWTH_RATIO - 1) * active_count
+    )
+
+
 def _allocate_number(metadata: Metadata) -> int:
     metadata.channels.trial_count += 1
     return FIRST_TRIAL_NUMBER + metadata.channels.trial_count
@@ -164,6 +181,19 @@ def _allocate_number(metadata: Metadata) -> int:
 def _update_estimate(metadata: Metadata, trial: StageTrial) -> None:
     tolerance = metadata.settings.validation.max_regression_ratio
     trial.estimate = stage_review.estimate_change(trial, tolerance, metadata.serving)
+
+
+def _review_trial(metadata: Metadata, trial: StageTrial) -> None:
+    """If the review changes the size of the sample, earlier reports can fill it."""
+    required_count = trial.required_count
+    stage_review.review_trial(trial, metadata.settings)
+    if trial.required_count != required_count and not trial.is_final:
+        _update_estimate(metadata, trial)
+        _review_trial(metadata, trial)
+
+
+def _lacks_reports(trial: StageTrial) -> bool:
+    return trial.count_reports() < trial.required_count
 
 
 def _follow_selection(state: LedgerState, release: Release, device_count: int) -> None:
@@ -198,6 +228,9 @@ def _is_needed(state: LedgerState, record: StageRequestRecord) -> bool:
     times, open_count = trial.request_times, trial.required_count - trial.count_reports()
     oldest_seconds = record.time_seconds - state.settings.validation.report_timeout_seconds
     if state.format_version >= 5:
+        max_rank = trial.estimate.max_rank if trial.estimate else 0
+        if open_count <= 0 and stage_review.compute_rank(trial, record.device_id) < max_rank:
+            open_count = trial.required_count  # Its report would displace one from the sample.
         can_ask = open_count > 0 and _can_ask_device(state.metadata, trial, record)
     else:
         can_ask = (
@@ -213,7 +246,7 @@ def _is_needed(state: LedgerState, record: StageRequestRecord) -> bool:
 
 
 def _can_ask_device(metadata: Metadata, trial: StageTrial, record: StageRequestRecord) -> bool:
-    if trial.is_final or len(trial.losses) >= _MAX_REQUEST_COUNT:
+    if trial.is_final or (len(trial.losses) >= _MAX_REQUEST_COUNT and _lacks_reports(trial)):
         return False
     if trial.start_seconds is None or _is_number_expired(metadata, trial, record.time_seconds):
         return True

@@ -73,6 +73,7 @@ class StageEstimate(msgspec.Struct, frozen=True, forbid_unknown_fields=True):
     is_limited: bool = False  # The largest reports were scaled down.
     has_failures: bool = False  # More losses are non-finite for the release than for stable.
     are_failures_unclear: bool = False  # Random ones could explain them, or hide a surplus.
+    max_rank: int = 0  # Of the sample; see `stage_review.compute_rank`.
 
 
 class StageTrial(msgspec.Struct, forbid_unknown_fields=True):
@@ -119,6 +120,7 @@ class Release(msgspec.Struct, forbid_unknown_fields=True):
     stage_time_seconds: float
     trial: StageTrial
     device_count: int = 0  # An estimate.
+    idle_count: int = 0  # From format 5 on: those of them that have labels, but never an update.
     known_count: int = 0  # The fleet's devices with an update, as of that estimate.
     failed_keys: list[int] = []  # Of its devices that could not run the model.
 

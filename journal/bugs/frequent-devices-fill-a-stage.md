@@ -1,0 +1,17 @@
+# Frequent devices filled a stage's sample
+
+**Found by** an independent tester (a model), gate and roll-out.
+
+**Symptom.** Half of a stage's devices checked in twelve times as often as the rest. A release that changed the two halves' losses by -30% and +60% was measured at -19%, and became stable.
+
+**Cause.** A stage asked the first devices to check in, and weighted them equally.
+
+**Options that lost.** The gate's weights need each device's gap, which is unknown before its first update, and cannot stand in for rare devices that the sample lacks. A fixed share by hash gives too few reports if few devices validate or are installed.
+
+**Fix** (format 5). The sample consists of the reports with the lowest ranks, which are a hash of the device and the trial. A device with a lower rank is asked for as long as the stage lasts, so the sample is uniform over the devices that have checked in. It keeps changing, so only significant harm aborts before the stage's end.
+
+**Cost.** A sample of k among n devices takes about k (1 + ln(n / k)) validations: 109 instead of 32 among 540. An insignificant rise on the largest sample aborts at the stage's end, and no longer at once.
+
+**Limits.** A stage that is shorter than twice the rare devices' interval still favours the frequent ones. Significant harm to the frequent devices aborts at once, although the others may gain more.
+
+**Tests.** `test_frequent_devices_do_not_fill_the_sample`. The other tests' devices now check in by rank, which keeps their exact counts.
