@@ -12,6 +12,10 @@
 
 **Regression,** found by another tester (a model). With 30 sites that each go offline for two hours a day, the holds of an hour formed a chain, and nothing was served. My first bound, one hour from a series' start, let a harmless label's outage remove the next region's hold, which that tester showed too. Small labels now share a budget of two hours, which refills at a seventh of the time without a hold.
 
-**Cost.** A small region's outage holds the served model for up to an hour. In a fleet in which some label has always just gone offline, small labels are protected for only an eighth of the time.
+**Harmless outages spent that budget,** so a fourth region's outage gave 3.1 times the loss. A label whose devices the census's clusters separate from the rest now has a second budget. In four simulated fleets of 4,000 and 20,000 devices with three harmless outages before a distinct region's, the change left every acceptance before the fourth outage as it was, and withheld the only one during it. None of those fleets was harmed even before the change, and the tester's case was not repeated.
 
-**Tests.** `test_departure_of_one_of_50_labels_shows` and `test_consecutive_outages_of_small_labels_hold_for_two_hours_and_then_rarely`.
+**Still open,** with an expected failure: four regions that all have distinct updates. Without a bound for them, a fleet in which one is always offline would be served nothing. A region whose updates look like the others' also stays in the first budget.
+
+**Cost.** A small region's outage holds the served model for up to an hour. In a fleet in which some label has always just gone offline, small labels are protected for only an eighth of the time. The two budgets together can hold the model for four hours, and then for a quarter of the time.
+
+**Tests.** `test_departure_of_one_of_50_labels_shows`, `test_fourth_outage_of_a_small_label_is_awaited_if_its_updates_differ` and `test_consecutive_outages_of_small_labels_hold_for_two_hours_and_then_rarely`.

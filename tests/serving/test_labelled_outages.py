@@ -8,6 +8,7 @@ from fedpace.serving.census import panel
 from fedpace.serving.departures import has_group_departed, list_awaited_labels, list_departed_labels
 from fedpace.serving.hold import get_hold
 from tests.serving.test_outage_start import compute_peak_ratio, start_outage
+from tests.support.census_fleet import CensusFleet
 from tests.support.core import MemoryCoordinator
 from tests.support.rollout import change_settings, prepare_label_records
 from tests.support.validation import GateDriver, create_validators
@@ -100,3 +101,28 @@ def test_consecutive_outages_of_small_labels_hold_for_two_hours_and_then_rarely(
         holds.append(bool(list_awaited_labels(coordinator.state)))
     assert holds[:15] == [False] * 3 + [True] * 12
     assert 1 <= sum(holds[15:]) <= 6
+
+
+_SHARED_BUDGET = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="labels with distinct updates share one budget"
+)
+
+
+@pytest.mark.parametrize("are_all_distinct", [False, pytest.param(True, marks=_SHARED_BUDGET)])
+def test_fourth_outage_of_a_small_label_is_awaited_if_its_updates_differ(are_all_distinct):
+    """Four of 30 sites go offline for an hour each. The last is site 0."""
+    coordinator, names = MemoryCoordinator(), [f"meter-{index}" for index in range(900)]
+    fleet, sites, metadata = CensusFleet(900, 0), np.arange(900) // 30, coordinator.state.metadata
+    store_labels(coordinator, {name: (f"site={i // 30}",) for i, name in enumerate(names)})
+    fleet.keys = np.array([compute_device_key(name)[0] for name in names])
+    fleet.directions = fleet.generator.standard_normal((5, fleet.directions.shape[1]))
+    fleet.kinds = np.where(sites < (4 if are_all_distinct else 1), sites, 4)
+    fleet.census, fleet.gaps = metadata.census, np.full(900, 600.0)
+    fleet.run(2)
+    for site in (3, 2, 1, 0):
+        fleet.is_offline, holds = sites == site, []
+        for _ in range(12):
+            fleet.run(1 / 12, 60)
+            metadata.time_seconds = fleet.now_seconds
+            holds.append(f"label:site={site}" in list_awaited_labels(coordinator.state))
+    assert all(holds[2:10]), holds

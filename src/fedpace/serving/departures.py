@@ -15,7 +15,7 @@ from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.protocol.labels import LabelSet
 from fedpace.rollout.label_table import SHARD_COUNT
 from fedpace.rollout.membership import can_validate_for_gate
-from fedpace.serving.census import panel
+from fedpace.serving.census import coverage, panel
 from fedpace.serving.census.absence import (
     has_cohort_departed,
     has_enough_contacts,
@@ -28,7 +28,7 @@ from fedpace.serving.estimates import compute_quantile
 from fedpace.serving.formats import is_format_4
 from fedpace.serving.groups import GROUP_REPORT_COUNT
 from fedpace.serving.review import Review, get_departure_seconds
-from fedpace.serving.state import Comparison, HoldCause
+from fedpace.serving.state import Comparison, HoldCause, LabelHold
 
 _LABEL_PREFIX = "label:"
 _MISSED_COUNT = 4  # Expected contacts of a group. Chance explains none with a probability of 2%.
@@ -155,9 +155,35 @@ def is_batch_served(state: LedgerState) -> bool:
 def list_awaited_labels(state: LedgerState) -> list[str]:
     """Return the departed labels, unless a series of them has held the served model for too long.
 
-    Among many labels, one can always have just gone offline.
+    Among many labels, one can always have just gone offline. Labels with distinct updates have
+    their own budget, which the harmless outages of the others cannot spend.
     """
-    hold, names = state.metadata.serving.label_hold, list_departed_labels(state)
+    gate, names = state.metadata.serving, list_departed_labels(state)
+    distinct_names = _select_distinct_labels(state, names)
+    other_names = [name for name in names if name not in distinct_names]
+    return [
+        *_charge_hold(state, gate.distinct_label_hold, distinct_names),
+        *_charge_hold(state, gate.label_hold, other_names),
+    ]
+
+
+def _select_distinct_labels(state: LedgerState, names: list[str]) -> list[str]:
+    if not names:
+        return []
+    census, label_sets = state.metadata.census, state.metadata.labels.label_sets
+    indexes = _find_set_indexes(state, panel.get_rows(census)["key"])
+    groups_by_set = [_format_groups(labels) for labels in label_sets]
+    return [
+        name
+        for name in names
+        if coverage.has_distinct_updates(
+            census, np.array([name in groups for groups in groups_by_set])[indexes]
+        )
+    ]
+
+
+def _charge_hold(state: LedgerState, hold: LabelHold, names: list[str]) -> list[str]:
+    """Return `names` while `hold` has time left, and otherwise none."""
     if not (names or hold.is_active):
         return []
     max_seconds = get_departure_seconds(state.settings.validation)

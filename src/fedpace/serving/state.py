@@ -311,6 +311,8 @@ class ServingGate(GateBase):
     tracked_jobs: dict[str, tuple[float, int, bool]] = {}
     tracked_share: float = 0.0
     label_hold: LabelHold = msgspec.field(default_factory=LabelHold)
+    # Of the labels whose devices have other updates than the rest.
+    distinct_label_hold: LabelHold = msgspec.field(default_factory=LabelHold)
     loss_level: LossLevel = msgspec.field(default_factory=LossLevel)
     median_ratio: float = 1.0  # The rise of the median device's loss that acceptances have caused.
     groups: dict[str, GroupHistory] = {}

@@ -19,6 +19,7 @@ _MIN_COVERAGE_RATIO = 0.6  # Of a union of clusters: its share of members over t
 # Each clustering adds its score less the reference. A subset counts as biased from when the sum
 # reaches the alarm score, which also limits it, until it is 0 again.
 _REFERENCE_SCORE, _ALARM_SCORE = 3.0, 12.0
+_DISTINCT_SCORE = 8.0
 
 
 def represents_fleet(census: Census, trait: Trait) -> bool:
@@ -38,6 +39,20 @@ def represents_fleet(census: Census, trait: Trait) -> bool:
 def is_biased(census: Census, trait: Trait) -> bool:
     """Return whether a test has found that the devices with `trait` lack some clusters."""
     return (coverage := census.coverages.get(trait.value)) is not None and coverage.is_biased
+
+
+def has_distinct_updates(census: Census, is_member: Mask) -> bool:
+    """Return whether the panel's rows in `is_member` were concentrated in a few clusters.
+
+    Every stored clustering counts, since the latest ones omit devices that have gone offline.
+    """
+    masks, rows = np.array([is_member, np.ones_like(is_member)]), panel.get_rows(census)
+    views = [labels for item in census.clusterings for labels in rows["labels"][:, item.column].T]
+    if not views:
+        return False
+    tables = np.array([count_labels(labels, masks) for labels in views]).sum(axis=3, keepdims=True)
+    deficit = find_deficit(tables[:, 0], tables[:, 1], True, _MIN_COVERAGE_RATIO)
+    return deficit is not None and deficit.score >= _DISTINCT_SCORE
 
 
 def record_clustering(census: Census) -> None:
