@@ -69,12 +69,24 @@ def _is_fenced(name: FileName, sequence: int, incarnations: dict[str, int]) -> b
     return name.incarnation <= sequence and incarnations.get(name.writer) != name.incarnation
 
 
-def needs_fence(store: ExtentStore, ledger: LedgerView) -> bool:
-    """Return whether erasure needs a file of this node that only a new incarnation can close."""
+def needs_fence(
+    store: ExtentStore,
+    ledger: LedgerView,
+    *,
+    is_in_step: bool = False,
+    is_in_command: bool = False,
+) -> bool:
+    """Return whether erasure needs a file of this node that only a new incarnation can close.
+
+    The fence waits for a command or a standby's step, whose own weights may have finished the file.
+    Each retry would otherwise be fenced too. A publisher's steps can follow without a gap.
+    """
     state, allocator = ledger.state, store.writer.allocator
     if allocator is None or not state.settings.retention.erase_after_days:
         return False
     is_standby = state.publisher not in (None, store.locations.node_name)
+    if is_in_command or (is_standby and is_in_step):
+        return False
     return allocator.has_finished_file("rollback") or (
         is_standby and allocator.has_finished_file("model")
     )

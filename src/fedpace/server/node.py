@@ -191,7 +191,8 @@ async def _serve_node(
         final_jobs.push_async_callback(services.refusal_log.commit_counts)
         final_jobs.push_async_callback(services.refusal_log.commit_failures)
         device_api = DeviceApi(services, front_end.reader, front_end.channel)
-        apis = device_api, StatusApi(services), AdminApi(services), OperationsApi(services)
+        operations_api = OperationsApi(services)
+        apis = device_api, StatusApi(services), AdminApi(services), operations_api
         front_end.open_routes(
             [route for api in apis for route in api.get_routes()],
             services.admission.add_handlers,
@@ -211,7 +212,12 @@ async def _serve_node(
                 members, epoch = replica.state.members.values(), replica.state.metadata.roster_epoch
                 storage.supervisor.observe_ledger(members, epoch, has_quorum=replica.has_quorum)
             # A delayed copy of a StartRecord fences this node, and so does its removal.
-            if replica.is_fenced() or needs_fence(storage.store, replica):
+            if replica.is_fenced() or needs_fence(
+                storage.store,
+                replica,
+                is_in_step=services.leadership.is_in_step,
+                is_in_command=operations_api.active_command_count > 0,
+            ):
                 await replica.start_incarnation()
 
 

@@ -1,6 +1,7 @@
 """The administration endpoints for rollbacks, channels, labels and the check for an old copy."""
 
 import time
+from collections.abc import Awaitable, Callable
 from functools import partial
 
 import msgspec
@@ -36,6 +37,7 @@ _UNSTORED_WEIGHTS_MESSAGE = (
 class OperationsApi:
     def __init__(self, services: Services) -> None:
         self._services, self._replica = services, services.replica
+        self.active_command_count = 0  # Of those whose record names this node's incarnation.
 
     def get_routes(self) -> list[Route]:
         prefix = get_model_prefix(self._replica.state.model_name) + "/admin"
@@ -67,6 +69,7 @@ class OperationsApi:
         is_pinned = rollback.is_pinned and channels.supports_channels(self._replica.state.metadata)
         command = build_rollback_command(actor, rollback, is_pinned=is_pinned)
         commit_record = partial(self._commit_rollback, actor, rollback, is_pinned=is_pinned)
+        commit_record = partial(self._run_counted_commit, commit_record)
         if not await run_command(self._services, request, command, commit_record):
             if command.is_current(self._services):  # Another attempt may still succeed.
                 raise UnavailableError(f"the rollback to version={rollback.version} was ignored")
@@ -75,6 +78,13 @@ class OperationsApi:
         if logged is None or logged.rollback_version is None:
             raise UnavailableError("the rollback took effect; see `fedpace audit` for its version")
         return build_json_response(RollbackResult(logged.rollback_version))
+
+    async def _run_counted_commit(self, commit_record: Callable[[], Awaitable[bool]]) -> bool:
+        self.active_command_count += 1
+        try:
+            return await commit_record()
+        finally:
+            self.active_command_count -= 1
 
     async def _commit_rollback(
         self, actor: str, rollback: RollbackRequest, *, is_pinned: bool
@@ -106,7 +116,7 @@ class OperationsApi:
             self._services,
             request,
             build_channel_command(actor, change),
-            partial(self._commit_channel_change, actor, change),
+            partial(self._run_counted_commit, partial(self._commit_channel_change, actor, change)),
             is_routine=change.action in ROUTINE_CHANNEL_ACTIONS,
         )
         return build_json_response({"is_valid": is_valid})

@@ -53,6 +53,7 @@ class Leadership:
         self._failure: tuple[int, str] | None = None
         self.job_errors: dict[str, str] = {}  # Of the jobs that keep failing, by name.
         self.slowness = SlownessState()  # In a cluster, that of the node's monitor.
+        self.is_in_step = False  # A step continues after a takeover.
 
     def is_publisher(self) -> bool:
         return self._replica.state.publisher == self._replica.node_name
@@ -88,6 +89,7 @@ class Leadership:
                 else:
                     await wait_for_seal()
                     if self._get_seconds_until_due() <= 0:
+                        self.is_in_step = True
                         await self._publisher.publish_version()
                     self._failure_time = -_FAILURE_MEMORY_SECONDS
             except InvariantError:
@@ -96,6 +98,8 @@ class Leadership:
                 self._failure_time = time.monotonic()
                 self._failure = replica.state.version, _log_failure("cannot publish", error)
                 await asyncio.sleep(RETRY_SECONDS)
+            finally:
+                self.is_in_step = False
 
     async def repeat_job(
         self, job: Callable[[], Awaitable[None]], *, retry_seconds: float
