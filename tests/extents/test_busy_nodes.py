@@ -2,7 +2,11 @@
 
 import asyncio
 
+import pytest
+
 from fedpace.extents import reader
+from fedpace.ledger.records import Extent
+from fedpace.maintenance.replica_scan import ReplicaScan
 from tests.support.waiting import TIMEOUT_SECONDS, wait_until_async
 
 
@@ -40,3 +44,28 @@ async def test_quorum_is_confirmed_by_an_append_while_barriers_wait(start_mainta
     assert not confirmation.done()
     await replica.start_incarnation()
     await asyncio.wait_for(confirmation, TIMEOUT_SECONDS)
+
+
+@pytest.mark.parametrize(
+    ("length", "count", "expected_sizes"), [(1 << 20, 100, [96, 4]), (1, 10_000, [8192, 1808])]
+)
+async def test_walk_batches_are_large_but_bounded_in_count(
+    start_maintained, monkeypatch, length, count, expected_sizes
+):
+    extents = [Extent("payload-test", index << 20, length, 0, ("node1",)) for index in range(count)]
+
+    async def iterate_live_extents(_):
+        yield extents
+
+    async def find_damaged(batch, **_):
+        if batch and batch[0].file_name == "payload-test":
+            batch_sizes.append(len(batch))
+        return []
+
+    store, batch_sizes = (await start_maintained(1)).stores["node1"], []
+    monkeypatch.setattr(ReplicaScan, "_iterate_live_extents", iterate_live_extents)
+    monkeypatch.setattr(store.repairer, "find_damaged", find_damaged)
+    monkeypatch.setattr(store.locations, "is_holder", lambda _: True)
+    store.repair_queue.request_scan(is_full=True)
+    await wait_until_async(lambda: len(batch_sizes) >= len(expected_sizes))
+    assert batch_sizes[: len(expected_sizes)] == expected_sizes

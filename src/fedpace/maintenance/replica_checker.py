@@ -30,6 +30,9 @@ _logger = structlog.get_logger()
 
 _POLL_SECONDS = 0.2
 _QUEUE_BATCH_SIZE = 128
+# Several times the concurrent reads, since each batch waits for its check and its slowest read,
+# which take seconds on busy event loops.
+_WALK_BATCH_BYTES = 96 << 20
 _MAX_RETRY_SECONDS = 60.0
 _MAX_TRACKED_FAILURE_COUNT = 10_000
 _MAX_LOGGED_RANGE_COUNT = 100  # An operator restores these from a backup.
@@ -188,7 +191,7 @@ class ReplicaChecker:
         self._suspect_files, untracked_count, lost_count = set(), 0, 0
         failures: dict[Extent, bool] = {}
         lost_file_names, previous_file_names = set[str](), set(self._store.lost_file_names)
-        async for extents in walk.iterate_unconfirmed_extents():
+        async for extents in walk.iterate_unconfirmed_extents(_WALK_BATCH_BYTES):
             damaged = await self._store.repairer.find_damaged(extents)
             for extent, error in (await self._restore_extents(damaged)).items():
                 if extent in failures:

@@ -29,8 +29,9 @@ _Range = TypeVar("_Range", bound=ByteRange)
 
 _MAX_GROUP_SEAL_COUNT = 16
 _GROUP_RECORD_BYTES = 2 << 20
-# Several reads, so that a repair does not wait for each round trip through busy event loops.
-_REPAIR_BATCH_BYTES = 4 * CHUNK_BYTES
+_DEFAULT_BATCH_BYTES = 4 * CHUNK_BYTES
+# The event loop sorts and filters a whole batch at once.
+_MAX_BATCH_EXTENT_COUNT = 8192
 
 
 class VerifiedPrefix(NamedTuple):
@@ -73,9 +74,11 @@ class ReplicaScan:
         """Yield batches of every extent."""
         return self._iterate_batches(self._iterate_seals_from_random_start(), CHUNK_BYTES)
 
-    def iterate_unconfirmed_extents(self) -> AsyncIterator[list[Extent]]:
+    def iterate_unconfirmed_extents(
+        self, batch_bytes: int = _DEFAULT_BATCH_BYTES
+    ) -> AsyncIterator[list[Extent]]:
         """Yield larger batches, from the newest seal to the oldest."""
-        return self._iterate_batches(self._iterate_unconfirmed_seals(), _REPAIR_BATCH_BYTES)
+        return self._iterate_batches(self._iterate_unconfirmed_seals(), batch_bytes)
 
     def _is_verified(self, sequence: int, item: ByteRange) -> bool:
         return (
@@ -119,7 +122,7 @@ class ReplicaScan:
                 for extent in filter(self._is_selected, extents):
                     batch.append(extent)
                     batch_bytes += round_up_to_block(extent.length)
-                    if batch_bytes >= target_bytes:
+                    if batch_bytes >= target_bytes or len(batch) >= _MAX_BATCH_EXTENT_COUNT:
                         yield list(dict.fromkeys(batch))
                         batch, batch_bytes = [], 0
             if batch:

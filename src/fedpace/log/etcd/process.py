@@ -232,6 +232,7 @@ class EtcdProcess:
         self.pid = self._process.pid
         self._fatal_line = ""
         self._has_tied = False
+        self._metrics_url: URL | None = None
         self._exited = asyncio.Event()
         arguments = (self._process.stdout, log_path, asyncio.get_running_loop())
         threading.Thread(target=self._copy_output, args=arguments, daemon=True).start()
@@ -275,7 +276,15 @@ class EtcdProcess:
         return False
 
     def find_metrics_url(self, known_ports: Container[int | None]) -> URL | None:
-        """Return the URL on the port that the kernel chose, once etcd listens there."""
+        """Return the URL on the port that the kernel chose, once etcd listens there.
+
+        The result is cached, since the search parses every TCP socket of the machine.
+        """
+        if self._metrics_url is None or self.has_exited():
+            self._metrics_url = self._search_metrics_url(known_ports)
+        return self._metrics_url
+
+    def _search_metrics_url(self, known_ports: Container[int | None]) -> URL | None:
         with contextlib.suppress(psutil.NoSuchProcess):
             for connection in psutil.Process(self.pid).net_connections("tcp4"):
                 port = connection.laddr.port

@@ -47,8 +47,9 @@ from fedpace.transport.peers import PeerClient, PeerServer
 from fedpace.transport.socket_stream import SocketStream
 from fedpace.transport.tls import TlsFiles
 
-# The ledger process, etcd and the sums then get a core first, so versions stay on time.
-_NICENESS = 3
+# The ledger process, etcd and the sums then get a core first, so versions stay on time and a
+# restarted node catches up. More would starve the devices; see journal/bugs/slow-restore.md.
+_NICENESS = 5
 # Every frame costs the ledger process about 50 microseconds, whatever its size. So all workers
 # together send at most this many per second, on average.
 _MAX_FRAME_RATE, _MINIMUM_FRAME_INTERVAL_SECONDS = 2000, 0.002
