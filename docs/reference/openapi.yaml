@@ -55,6 +55,7 @@ paths:
         - {name: Fedpace-Position, in: header, schema: {type: string, maxLength: 63}}
         - {name: Fedpace-Highest-Version, in: header, schema: {type: integer, minimum: 0}}
         - {name: Fedpace-Installed-Version, in: header, schema: {type: integer, minimum: 0}}
+        - {name: Fedpace-Job-In-Progress, in: header, schema: {type: integer, enum: [1]}}
       responses:
         "200":
           description: No version is lower than in any earlier answer.

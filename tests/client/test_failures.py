@@ -263,6 +263,8 @@ async def test_transfer_without_an_end_does_not_hide_a_rollback(
     nodes.responses = Responses()
     await run_script(install=install)
     assert versions == [1, 2]
+    check_ins = [item for item in nodes.requests if "check-in" in item.head]
+    assert [item.headers.get("fedpace-job-in-progress") for item in check_ins[:2]] == [None, "1"]
 
 
 async def test_ranges_count_towards_the_data_cap(nodes, create_client):

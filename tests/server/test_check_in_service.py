@@ -2,7 +2,7 @@
 
 import asyncio
 from types import SimpleNamespace
-from unittest.mock import Mock
+from unittest.mock import AsyncMock, Mock
 
 import msgspec
 import pytest
@@ -27,8 +27,9 @@ class ManualReplica:
         self.state, self.clock = self.coordinator.state, self.coordinator
         self.barriers, self.appends = asyncio.Queue(), asyncio.Queue()
         self._channel = Channel()
+        self.activity = Activity()
         services = SimpleNamespace(
-            replica=self, activity=Activity(), rate_limiter=Mock(), stale_data_guard=Mock()
+            replica=self, activity=self.activity, rate_limiter=Mock(), stale_data_guard=Mock()
         )
         CheckInService(services, ValidationService(self)).add_handlers(self._channel)
 
@@ -47,8 +48,8 @@ class ManualReplica:
         jobs = [JobRecord(self.clock.get_time(), name, 0, "", False) for name in device_ids]
         assert self.coordinator.apply_record(JobBatchRecord(jobs))
 
-    def start_check_in(self, device_id):
-        request = CheckInRequest(device_id, f"device:{device_id}", {})
+    def start_check_in(self, device_id, headers=None):
+        request = CheckInRequest(device_id, f"device:{device_id}", headers or {})
         return asyncio.create_task(self._channel.call(ANSWER_CHECK_IN, request))
 
 
@@ -89,6 +90,20 @@ async def test_only_the_new_device_of_a_small_panel_waits_for_its_record():
     assert (job.device_id, new.done()) == ("new", False)
     append.set_result(None)
     await new
+
+
+async def test_check_in_during_a_job_logs_and_admits_no_other_job():
+    replica = ManualReplica()
+    replica.activity.admission, replica.activity.failed_jobs = Mock(), Mock()
+    replica.activity.admission.compute_wait_seconds.return_value = 0.0
+    replica.commit_jobs = AsyncMock()
+    for headers, job_count in (({"fedpace-job-in-progress": "1"}, 0), ({}, 1)):
+        check_in = replica.start_check_in("new", headers)
+        (await replica.barriers.get()).set_result(None)
+        assert msgspec.json.decode(await check_in, type=CheckIn).action == "train"
+        assert replica.commit_jobs.await_count == job_count
+        assert replica.activity.admission.compute_wait_seconds.call_count == job_count
+        assert replica.activity.failed_jobs.record_job.call_count == job_count
 
 
 async def test_new_devices_of_a_large_panel_share_one_append_after_their_answers():

@@ -199,13 +199,14 @@ class AsyncDeviceClient:
         *,
         installed_version: int | None = None,
         should_retry: bool = True,
+        has_job: bool = False,
     ) -> CheckIn:
         """Return the current version. A response that a newer one has overtaken is discarded.
 
         `features` names what the caller supports: "compact", "configuration", "deadline" and
         "validation". `installed_version` is the one that the device predicts with; an abort of
         another version then does not raise `minimum_inference_version`. Without `should_retry`,
-        the call makes one attempt.
+        the call makes one attempt. With `has_job`, the coordinator expects no update for a "train".
         """
         headers = dict(self._layout_headers)
         signature = {Feature.SIGNATURE} if self._verifier else set()
@@ -215,6 +216,8 @@ class AsyncDeviceClient:
             headers[validation.COHORT_HEADER] = self._cohort
         if installed_version is not None:
             headers[messages.INSTALLED_VERSION_HEADER] = str(installed_version)
+        if has_job:
+            headers[messages.JOB_IN_PROGRESS_HEADER] = "1"
         sent_numbers = dict(self._failure_numbers)
         headers |= messages.format_failure_headers(sent_numbers.keys(), self._failed_version)
         check_in = await self._transport.run_with_retries(

@@ -199,10 +199,10 @@ class _Runner:
         self._pause_seconds = _INITIAL_PAUSE_SECONDS
         return 0.0
 
-    async def _check_in(self, *, should_retry: bool = True) -> CheckIn:
+    async def _check_in(self, *, has_job: bool = False) -> CheckIn:
         version = self._installer.get_installed_version()
         return await self._client.check_in(
-            self._features, installed_version=version, should_retry=should_retry
+            self._features, installed_version=version, should_retry=not has_job, has_job=has_job
         )
 
     async def _handle_served_model(self, check_in: CheckIn) -> None:
@@ -247,7 +247,7 @@ class _Runner:
     async def _poll_served_model(self) -> float:
         """Return the least delay before the next poll. The job in progress is the only one."""
         try:
-            check_in = await self._check_in(should_retry=False)
+            check_in = await self._check_in(has_job=True)
             self._ignored_job_count += check_in.action == "train"
             await self._handle_served_model(check_in)
         except FedpaceError as error:

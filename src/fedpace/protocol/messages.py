@@ -33,6 +33,8 @@ FEATURES_HEADER = "fedpace-features"
 HIGHEST_VERSION_HEADER = "fedpace-highest-version"
 # Check-in header. Optional: the version that the device predicts with.
 INSTALLED_VERSION_HEADER = "fedpace-installed-version"
+# Check-in header. Optional: "1" if the device continues an earlier job, and ignores "train".
+JOB_IN_PROGRESS_HEADER = "fedpace-job-in-progress"
 # Check-in header. Optional: a FailureCode, for what has failed since the last answered check-in.
 FAILURE_HEADER = "fedpace-failure"
 # Check-in header. Optional: further codes, separated by commas. Release 0.4.0 ignores it, and

@@ -22,11 +22,13 @@ from fedpace.ledger.check_in import (
 )
 from fedpace.ledger.devices import compute_device_key
 from fedpace.ledger.records import JobRecord
+from fedpace.policy.admission import JobAdmission
 from fedpace.protocol.messages import (
     FAILURE_HEADER,
     FEATURES_HEADER,
     HIGHEST_VERSION_HEADER,
     INSTALLED_VERSION_HEADER,
+    JOB_IN_PROGRESS_HEADER,
     POSITION_HEADER,
     CheckIn,
     Feature,
@@ -125,7 +127,7 @@ class CheckInService:
         wait_seconds = self._compute_wait_seconds(request, features)
         body = self._encode_answer(request, features, wait_seconds, trial)
         job = None
-        if not wait_seconds:
+        if not wait_seconds and not _has_job(request):
             job = validation.build_job_record(device_id, request.headers, features)
         if job is None or validation.defer_job(job):
             reply(body)
@@ -216,7 +218,7 @@ class CheckInService:
         )
         seconds = compute_wait_seconds(
             state,
-            activity.admission,
+            JobAdmission() if _has_job(request) else activity.admission,
             device,
             features,
             now_seconds,
@@ -225,12 +227,17 @@ class CheckInService:
             failures=activity.failed_jobs.find_history(device_id),
             link_wait_seconds=request.link_wait_seconds,
         )
-        if not seconds:
+        if not seconds and not _has_job(request):
             activity.failed_jobs.record_job(device_id)
         if seconds and device and (key := find_presence_key(state, device_id, now_seconds)):
             activity.presence_keys.add(key)
         activity.unlogged_check_in_count += 1
         return seconds
+
+
+def _has_job(request: CheckInRequest) -> bool:
+    """Such a check-in starts no job, so it takes no admission and no place in a trial."""
+    return request.headers.get(JOB_IN_PROGRESS_HEADER) == "1"
 
 
 def _parse_version(name: str, headers: Mapping[str, str]) -> int | None:
