@@ -12,4 +12,4 @@
 
 **Limit.** A trial that is open when devices return keeps its sample, as it does after `jobs include`. Restarting it would let a slow firmware update prevent every acceptance.
 
-**Test.** The last two tests of `tests/rollout/test_unasked_validators.py`.
+**Test.** The tests of relabelling in `tests/rollout/test_unasked_validators.py`.

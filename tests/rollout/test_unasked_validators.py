@@ -33,22 +33,22 @@ def create_driver(*assignments):
     return driver
 
 
+def publish_until(driver, end_seconds):
+    while driver.now_seconds < end_seconds:
+        driver.now_seconds += 1000
+        driver.publish_version()
+
+
 def test_validators_in_the_canary_do_not_time_out():
     driver = create_driver(f"validation.validator_timeout_seconds={TIMEOUT_SECONDS}")
     change_channels(driver.coordinator, "promote", stage="ring=lab")
-
-    def publish_until(end_seconds):
-        while driver.now_seconds < end_seconds:
-            driver.now_seconds += 1000
-            driver.publish_version()
-
-    publish_until(3 * TIMEOUT_SECONDS)
+    publish_until(driver, 3 * TIMEOUT_SECONDS)
     assert has_validators(driver.metadata)
     assert driver.metadata.channels.accepted is None
     change_channels(driver.coordinator, "promote", stage="")
-    publish_until(3.4 * TIMEOUT_SECONDS)
+    publish_until(driver, 3.4 * TIMEOUT_SECONDS)
     assert driver.metadata.channels.accepted is None
-    publish_until(4.1 * TIMEOUT_SECONDS)
+    publish_until(driver, 4.1 * TIMEOUT_SECONDS)
     assert not has_validators(driver.metadata)
 
 
@@ -81,3 +81,16 @@ def test_relabelling_keeps_a_waiting_version_that_a_running_step_reads():
     step_inputs = get_step_inputs(coordinator.state.metadata)
     store_labels(coordinator, {SOUTH[0]: ("region=north",)})
     assert coordinator.state.metadata.channels.accepted.weights == step_inputs.served
+
+
+@pytest.mark.parametrize("excluded_count", [7, 8])
+def test_refusal_ends_with_the_timeout_once_every_validator_is_excluded(excluded_count):
+    driver = create_driver(f"validation.validator_timeout_seconds={TIMEOUT_SECONDS}")
+    assert driver.run_trial(4000).reason == "worse"
+    change_settings(driver.coordinator, "jobs.excluded=['firmware=2.1']")
+    excluded = driver.validators[:excluded_count]
+    store_labels(driver.coordinator, {item.device_id: ("firmware=2.1",) for item in excluded})
+    publish_until(driver, 0.9 * TIMEOUT_SECONDS)
+    assert has_validators(driver.metadata)
+    publish_until(driver, 1.5 * TIMEOUT_SECONDS)
+    assert has_validators(driver.metadata) == (excluded_count < len(driver.validators))

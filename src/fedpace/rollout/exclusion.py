@@ -9,11 +9,13 @@ from collections.abc import Iterable
 import numpy as np
 from numpy.typing import NDArray
 
+from fedpace.ledger.devices import compute_device_key
 from fedpace.ledger.rows import Rows
 from fedpace.ledger.state import LedgerState
 from fedpace.rollout.label_table import SHARD_COUNT
 from fedpace.rollout.membership import find_excluded_sets, is_excluded
 from fedpace.serving.census import panel
+from fedpace.serving.census.state import Trait
 
 
 def find_excluded_updates(state: LedgerState, rows: Rows) -> NDArray[np.bool_]:
@@ -39,3 +41,17 @@ def update_census(state: LedgerState, shard_indexes: Iterable[int] = range(SHARD
             is_match = columns["key"][positions] == keys
             is_removed |= is_match & is_set_excluded[columns["set_index"][positions]]
     panel.remove_devices(metadata.census, is_removed)
+    if metadata.format_version >= 5:
+        _discard_excluded_refusal(state)
+
+
+def _discard_excluded_refusal(state: LedgerState) -> None:
+    """Excluded validators cannot take a refusal back, so the timeout applies to them again."""
+    gate, rows = state.metadata.serving, panel.get_rows(state.metadata.census)
+    if (
+        gate.have_validators_refused
+        and gate.validator_contacts
+        and not panel.has_trait(rows, Trait.VALIDATES).any()
+        and all(is_excluded(state, compute_device_key(item)) for item in gate.validator_contacts)
+    ):
+        gate.have_validators_refused = gate.has_found_harm = False
