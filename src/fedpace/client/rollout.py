@@ -10,8 +10,8 @@ from fedpace.ledger.records import LabelRecord, encode_record
 from fedpace.ledger.state import Metadata
 from fedpace.protocol.labels import LabelSet, unify_spellings, validate_label_sets
 from fedpace.protocol.rollout_status import ChannelRequest
+from fedpace.rollout.channels import get_default_stage
 from fedpace.rollout.labels import build_label_records
-from fedpace.rollout.stage_trials import get_next_stage
 from fedpace.rollout.state import LabelCatalog
 
 _MAX_ATTEMPT_COUNT = 10
@@ -91,7 +91,7 @@ async def promote_version(
         if version is None:  # A change since the first attempt may have withdrawn the acceptance.
             accepted = metadata.channels.accepted
             target_version = None if accepted is None else accepted.version
-        next_stage = get_next_stage(metadata) if stage is None else stage
+        next_stage = get_default_stage(metadata, target_version) if stage is None else stage
         return ChannelRequest(
             metadata.control_epoch, "promote", metadata.pin is not None, target_version, next_stage
         )

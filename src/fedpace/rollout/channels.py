@@ -137,6 +137,14 @@ def find_offer(metadata: Metadata, record: ChannelRecord) -> Offer | None:
     return msgspec.structs.replace(offer, weights=weights, approval=approval)
 
 
+def get_default_stage(metadata: Metadata, version: int | None) -> str:
+    """The stages that another version's release has reached do not count for `version`."""
+    release, stages = metadata.channels.release, metadata.settings.rollout.stages
+    if release is not None and stages and version not in (None, release.offer.version):
+        return stages[0]
+    return stage_trials.get_next_stage(metadata)
+
+
 def build_record(
     metadata: Metadata, request: ChannelRequest, node: str, incarnation: int, now_seconds: float
 ) -> ChannelRecord:
@@ -160,7 +168,7 @@ def build_record(
                     else "without `fedpace rollout plan`, each accepted version is served at once"
                 )
             )
-        stage = stage_trials.get_next_stage(metadata) if request.stage is None else request.stage
+        stage = get_default_stage(metadata, version) if request.stage is None else request.stage
         stage = stage and str(parse_selector(stage))
     record = ChannelRecord(
         node,
