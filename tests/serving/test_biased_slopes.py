@@ -139,6 +139,16 @@ def test_cluster_of_the_later_arms_stays_suspect_if_the_others_do_not_gain():
     assert estimate_arm_slopes(arms).is_contested
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="the narrow arm sets every margin")
+def test_wide_outer_arms_have_no_suspect_cluster():
+    """Every arm is normal. The candidate overshoots, and the devices' curvatures differ."""
+    generator, arms = np.random.default_rng(0), create_arms(arm_size=40)
+    for arm, mean, deviation in zip(arms, (-0.4, -0.04, 0.25), (0.25, 0.04, 0.25), strict=True):
+        for item in arm:
+            item.observation.slope = generator.normal(mean, deviation)
+    assert not estimate_arm_slopes(arms).is_contested
+
+
 class SignFleet(BlockingRecordClock, ProbedFleet):
     """Every job moves the first value up by the same step, also beyond its optimum of 1."""
 
@@ -168,9 +178,28 @@ class SignFleet(BlockingRecordClock, ProbedFleet):
         self.publish_version()
 
 
-@pytest.mark.parametrize("seed", range(3))
-def test_confirmed_slopes_do_not_serve_a_slow_rise_of_the_training_loss(seed):
-    fleet, losses = SignFleet(seed), []
+class SlowSignFleet(SignFleet):
+    """The record of a sampled job takes a second too, so versions are further apart."""
+
+    get_time = ProbedFleet.get_time
+
+
+_LAGGING_LEVEL = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="small rises add up before the loss level shows them"
+)
+
+
+@pytest.mark.parametrize(
+    ("fleet_type", "seed"),
+    [
+        *((SignFleet, seed) for seed in range(3)),
+        (SlowSignFleet, 0),
+        pytest.param(SlowSignFleet, 1, marks=_LAGGING_LEVEL),
+        (SlowSignFleet, 2),
+    ],
+)
+def test_confirmed_slopes_do_not_serve_a_slow_rise_of_the_training_loss(fleet_type, seed):
+    fleet, losses = fleet_type(seed), []
     for _ in range(300):
         fleet.train_version()
         losses.append(fleet.compute_loss(fleet.read_served_weights()))

@@ -37,6 +37,7 @@ _SILENT = pytest.mark.xfail(
         ("lost", 0.25, {"random_share": 0.05}),
         pytest.param("lost", 0.25, {"limit": 0.02, "seed": 13}, marks=_SILENT),
         ("lost", 0.1, {}),
+        pytest.param("lost", 0.1, {"seed": 1}, marks=_SILENT),
         pytest.param("lost", 0.1, {"seed": 11}, marks=_SILENT),
     ],
 )

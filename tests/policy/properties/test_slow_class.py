@@ -23,6 +23,9 @@ class FaultyTask(TwoOptimaTask):
         )
 
 
+_SLOW_LOOP = pytest.mark.xfail(
+    strict=True, raises=AssertionError, reason="the slow loop converges slowly"
+)
 _STEADY_ERROR = pytest.mark.xfail(
     strict=True, raises=AssertionError, reason="faulty slow devices send the same updates"
 )
@@ -32,6 +35,7 @@ _STEADY_ERROR = pytest.mark.xfail(
     ("reporting", "max_ratios"),
     [
         ("validation", {6: 1.2, 8: 1.1}),
+        pytest.param("validation", {6: 1.1}, marks=_SLOW_LOOP),
         ("loss", {8: 1.25}),
         pytest.param("nothing", {12: 1.1}, marks=_STEADY_ERROR),
     ],
