@@ -192,6 +192,17 @@ The verdicts are those of testers and a developer (models) who did not write the
 | Checks 33 and 37 omit an operator's pauses, and check 45 admits decisions on losses, which have their own check | Looser, and justified: no earlier scenario had either |
 | Outages and total faults follow the current voters | As strict |
 | An update that lacks `minimum_device_count` may be rejected after 65 s instead of 60 | Follows the documented time |
-| The clocks of `SignFleet` and `test_buffer_units.py`, which count records, omit those of sampled jobs | They restore the earlier timing. With the slower clock, 2 of 16 seeds of `SignFleet` rose by over 5%, which was not examined |
+| The clocks of `SignFleet` and `test_buffer_units.py`, which count records, omit those of sampled jobs | They restore the earlier timing. With the slower clock, 2 of 16 seeds of `SignFleet` rose by over 5%; see below |
 | `test_zero_model_learns_from_a_minority_with_large_updates` without losses: seed 0 is an expected failure, and seed 4 passes | **Weaker.** Seed 0 passed before the change of the policy's transport, although four of six seeds failed then too |
-| The slow class must be within 10% at hour 8 instead of 6; two expected failures moved to other seeds, and one runs twice as long | Not checked by a non-author |
+
+Another developer (a model), who wrote none of these changes, reran the earlier forms.
+
+| Change | Verdict | Now |
+|---|---|---|
+| The slow class must be within 10% at hour 8 instead of 6 | **Weakened.** Three seeds measure 1.109, 1.061 and 1.093 at hour 6, and the test's is the first | The limit at hour 6 is back, as an expected failure |
+| `SignFleet`'s clock | **Weakened.** A slower fleet is a valid one, and the test's own seed 1 rises by 8.7% with it; seed 12 by 5.6%. Trusted slopes accept a rise of 1.4% in each trial of 24 reports, until the loss level shows the sum. In seed 1, noise also confirmed a gain. No fix was tried | Both clocks run, and seed 1 of the slower one is an expected failure |
+| The clock of `test_buffer_units.py` | A fault of the test. A model with running statistics starts no trial until they have settled, by design, so equal weights require that the first trial comes later | Kept |
+| The expected failure for a tenth of lost jobs moved from seed 1 to 11 | **Weakened:** it dropped seed 1, which fails | Both seeds are expected failures |
+| That for a region with indistinct updates moved from seed 65 to 113 | Not weakened. Seed 65 peaks at 1.016, but the census reports an absence 32 minutes before the outage, so it shows nothing | Kept |
+| The heavy-tailed gain has 72 versions instead of 36 | Not weakened while it is an expected failure, since a miss at 72 is one at 36. The light tail keeps 36 | Kept |
+| The zero model's seed 0 | Its limit is unchanged. It had [passed by chance](bugs/minority-with-large-updates-is-withheld.md), and seed 4 is the only one of six that passes, so it shows little | Kept |

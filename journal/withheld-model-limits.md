@@ -15,9 +15,11 @@ The limit is two hours. The fleet is `correlated` with 2,500 devices, of which 1
 | `density`, 75 | 0 | 0 |
 | `keyword`, 76 | **160** | **140** |
 
-Those rules also lowered the final loss of `forecaster` from 0.166 to 0.066, of `autoencoder` from 0.033 to 0.017, and of `density` from 1.79 to 1.52. Which of the two rules did that was not examined. Centering the strata only if the fast devices pay nothing is untried, and so is a trace of `keyword`.
+Those rules also lowered the final loss of `forecaster` from 0.166 to 0.066, of `autoencoder` from 0.033 to 0.017, and of `density` from 1.79 to 1.52. Which of the two rules did that was not examined. Centering the strata only if the fast devices pay nothing is untried.
 
-The testers' script with busy devices **failed** in its one run, with stalls of 0, 0.5, 0.5 and 1.5 hours, where 1.5 is its limit. It had passed before the policy's transport changed, and the cause was not isolated. The other 15 scripts of stalls passed.
+The testers' script with busy devices **failed** in its one run, with stalls of 0, 0.5, 0.5 and 1.5 hours, where 1.5 is its limit. Its cause is [fixed](bugs/busy-cohort-looks-offline.md). The other 15 scripts of stalls passed.
+
+The two misses were rebuilt from this description, so their fleets differ a little. With that fix, `keyword` went from 100 to 90 minutes, and `forecaster` stayed at 270, with nothing served. In both, the long trials end because the slow devices form a suspect cluster, or because the typical device's gain is not significant.
 
 ## A class that only slow devices have
 

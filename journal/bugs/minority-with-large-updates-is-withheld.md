@@ -23,4 +23,4 @@ The plain mean failed because fitted members of the minority join the others nea
 
 An independent tester (a model) then gave 15% of the devices a steady error on inputs that only another tenth uses. The trimmed mean hid the cost to that tenth, and the served loss rose 1.4 to 2.0 times in 3 of 4 runs.
 
-**Test.** The expected failures of `test_zero_model_learns_from_a_minority_with_large_updates`. Without losses, seed 0 fails since the policy's transport changed, and seed 4 passes.
+**Test.** The expected failures of `test_zero_model_learns_from_a_minority_with_large_updates`. Without losses, seed 0 fails since the policy's transport changed, and seed 4 passes. Seed 0 had passed by one trial at 3.1 standard errors, where 3 are needed, and other BLAS kernels alone made it fail before that change. Of six seeds on each of two sets of kernels, four runs pass with the earlier ratio, and two with the new one.
