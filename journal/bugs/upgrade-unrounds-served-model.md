@@ -12,6 +12,8 @@
 
 **Failed attempt.** Offering the baseline and the probes in float16 kept the loss at 0.042 in five of five runs. But float32 training never caught up, presumably because each worse window returns it to the served weights: after 1,200 versions its loss was still 0.45, and in one of two such runs status had no problem. That trades a temporary regression for a permanent stall.
 
+**No rule can decide it** without losses. Updates are gradients of the trained values, so adding any function of the frozen values to the loss changes no update, and can make either model the better one. `test_updates_without_losses_cannot_decide_between_two_frozen_values` has such a pair. Refusing every candidate would stall each such installation for good.
+
 **Rejected, by reasoning only.** Continuing from the rounded weights changes every frozen value of every upgraded model that had compact transfers.
 
 **Cost.** While such a version is served, devices with compact transfers have other values than `model export`, as under 0.2.0.

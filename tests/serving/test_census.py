@@ -179,11 +179,26 @@ def test_check_ins_show_an_outage_while_hardly_any_device_has_a_job():
     assert fleet.run(1)[-1]
 
 
-@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a few devices prove no difference")
 def test_region_of_five_devices_is_absent():
     fleet = start_fleet(15)
     fleet.is_offline = fleet.is_region
     assert fleet.run(6)[-1]
+    fleet.is_offline = np.zeros(15, bool)
+    assert not fleet.run(2)[-1]
+
+
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a few devices prove no difference")
+def test_region_of_three_devices_is_absent():
+    fleet = start_fleet(15, 0.2)
+    fleet.is_offline = fleet.is_region
+    assert fleet.run(6)[-1]
+
+
+@pytest.mark.parametrize("seed", range(5))
+def test_random_third_of_a_small_fleet_is_no_absence(seed):
+    fleet = start_fleet(15, seed=seed)
+    fleet.is_offline = fleet.generator.permutation(fleet.is_region)
+    assert not fleet.run(6).any()
 
 
 def list_verdicts(fleet, hours):

@@ -20,6 +20,22 @@ def test_signs_of_gradients_without_losses_cannot_decide():
     assert near < 0.98 and far > 1.05
 
 
+def test_updates_without_losses_cannot_decide_between_two_frozen_values():
+    """The candidate has the exact frozen value 1, and the served weights the rounded value 0."""
+
+    def compute_loss(target, frozen, weight):
+        return (frozen + weight) ** 2 + (frozen - target) ** 2 + 1
+
+    for frozen, weight in np.random.default_rng(0).uniform(-2, 2, (20, 2)):
+        gradients = [
+            compute_loss(target, frozen, weight + 0.5) - compute_loss(target, frozen, weight - 0.5)
+            for target in (0, 2)
+        ]
+        np.testing.assert_allclose(*gradients)
+    worse, better = (compute_loss(target, 1, -1) / compute_loss(target, 0, 0) for target in (0, 2))
+    assert better < 0.98 and worse > 1.05
+
+
 def test_devices_beyond_the_report_budget_cannot_decide():
     """The second fleet's candidate is much worse for 0.1% of the devices, which are not asked."""
     fleet, ratios, reports = create_validators(20_000), [], []

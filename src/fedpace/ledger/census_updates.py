@@ -51,6 +51,7 @@ def record_updates(state: LedgerState, record: PublicationRecord, rows: Rows) ->
         _get_keys(state, state.updates.copy_rows(numbers)),
         sketches["sketch"],
         state.settings.validation.absence_timeout_seconds,
+        is_format_4=is_format_4(state.metadata),
     )
 
 

@@ -8,6 +8,7 @@ from fedpace.serving.census.clusters import MIN_MEMBER_COUNT, add_clustering
 from fedpace.serving.census.panel import Arrivals, Integers, Mask
 from fedpace.serving.census.sampling import classify_speeds
 from fedpace.serving.census.sketch import Sketches
+from fedpace.serving.census.small_fleet import find_similar_overdue_devices
 from fedpace.serving.census.state import MAX_CLUSTERING_COUNT, Absence, Census
 
 # It bounds a version's extra work and bytes. Only a burst of the panel's devices exceeds it.
@@ -23,6 +24,8 @@ def record_version(
     sketched_keys: Integers,
     sketches: Sketches,
     timeout_seconds: float,
+    *,
+    is_format_4: bool = False,
 ) -> None:
     """Add a version's updates, and start or end `census.absence`.
 
@@ -41,7 +44,7 @@ def record_version(
     ):
         return
     census.unreviewed_count = 0
-    _review_absence(census, now_seconds, timeout_seconds)
+    _review_absence(census, now_seconds, timeout_seconds, is_format_4=is_format_4)
     # During an absence, the clusterings from before it are the only record of the absent group.
     if census.absence is None and _is_clustering_due(census, now_seconds, timeout_seconds):
         _discard_old_state(census, now_seconds, timeout_seconds)
@@ -63,9 +66,13 @@ def _has_expired(census: Census, now_seconds: float, timeout_seconds: float) -> 
     )
 
 
-def _review_absence(census: Census, now_seconds: float, timeout_seconds: float) -> None:
+def _review_absence(
+    census: Census, now_seconds: float, timeout_seconds: float, *, is_format_4: bool
+) -> None:
     previous = census.absence
     is_absent = find_absent_devices(census, now_seconds) if timeout_seconds else None
+    if is_absent is None and timeout_seconds and not is_format_4:
+        is_absent = find_similar_overdue_devices(census, now_seconds)
     if is_absent is not None and _has_expired(census, now_seconds, timeout_seconds):
         # The group counts as retired. A device that returns enters the panel as a new one.
         panel.remove_devices(census, is_absent)
