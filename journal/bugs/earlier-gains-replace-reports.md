@@ -16,6 +16,8 @@
 
 A gaining cohort that has missed four trials of at least `report_timeout_seconds` is no longer awaited, until its next check-in. Elapsed time would not do, because downtime and pauses log no check-ins.
 
+**Regression,** found by another tester (a model). Lost requests to a cohort were replaced without end, so eight cohorts that never reported held a trial for 326 minutes instead of 22. Those requests now end with the trial's first `report_timeout_seconds`.
+
 **Unchanged.** Probes judge no cohorts, and their slow classes' slopes already refer to the current candidate. A stage's trial starts without earlier reports. Slow devices whose updates the census finds alike are still not awaited.
 
 **Limit.** A cohort that does not check in within `report_timeout_seconds` of a trial's start is not heard. A longer wait would delay every version by the check-in interval of the rarest cohort. Slow devices without a cohort can be missing from a small sample by chance: one trial had one of them among 30 requests, and served a version that raised their loss 2.6 times while the mean fell.

@@ -1,5 +1,7 @@
 """A group's gains in earlier trials do not replace its reports on the current candidate."""
 
+import math
+
 import pytest
 
 from fedpace.ledger.records import Evidence
@@ -81,3 +83,17 @@ def test_slow_devices_that_have_gained_are_asked_about_the_next_version():
     driver.get_loss = lambda item, n: 10 if n > last_version and item in slow else 0.9**n
     driver.run_fleet(3600, version_seconds=60)
     assert 0 < driver.metadata.inference_version <= last_version
+
+
+def test_cohorts_that_never_report_hold_a_trial_for_two_timeouts():
+    fleet = create_validators(3000)
+    silent = [
+        item
+        for index in range(8)
+        for item in create_validators(
+            50, f"new{index}", cohort=f"new{index}", latency_seconds=math.inf
+        )
+    ]
+    driver = GateDriver(fleet + silent, lambda _, version: 0.5**version)
+    driver.run_trial(2.5 * 900, check_in_seconds=2)
+    assert driver.served_versions == [0, 1]

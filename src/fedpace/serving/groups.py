@@ -85,8 +85,18 @@ def record_cohort_contact(metadata: Metadata, cohort: str, now_seconds: float) -
             history.time_seconds = now_seconds
 
 
-def needs_cohort_request(metadata: Metadata, trial: Comparison, cohort: str) -> bool:
-    """A rare cohort may not check in again once the random sample has shown a gain."""
+def needs_cohort_request(
+    metadata: Metadata, trial: Comparison, cohort: str, now_seconds: float
+) -> bool:
+    """A rare cohort may not check in again once the random sample has shown a gain.
+
+    The trial awaits these requests, so none follows its first `report_timeout_seconds`.
+    """
+    if (
+        now_seconds - trial.start_time_seconds
+        >= metadata.settings.validation.report_timeout_seconds
+    ):
+        return False
     if is_format_4(metadata) or (name := get_cohort_group(metadata.serving, cohort)) is None:
         return False
     items = (

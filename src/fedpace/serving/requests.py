@@ -180,7 +180,7 @@ def needs_validator(
         return True
     if len(trial.invitations) >= MAX_INVITATION_COUNT:
         return False
-    if groups.needs_cohort_request(state.metadata, trial, cohort):
+    if groups.needs_cohort_request(state.metadata, trial, cohort, now_seconds):
         return True
     if not trial.awaited_cohorts:
         return False
