@@ -13,3 +13,5 @@
 **Cost.** Validators that have left hold the gate until the release ends, and for half of the timeout after it. A canary's first announcement aborts a release whose stages need no reports, as that of any other device does.
 
 **Test.** The first two tests of `tests/rollout/test_unasked_validators.py`.
+
+`test_publisher_promotes_and_aborts_on_the_reports_of_devices` relied on the lost announcement to keep the gate off. It now checks that the canary is not asked during its third release, instead of the first two.

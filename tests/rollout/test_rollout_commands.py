@@ -87,7 +87,6 @@ def test_publisher_promotes_and_aborts_on_the_reports_of_devices(start_cluster, 
     def release_version(candidate_loss, expected_versions):
         upload_and_resolve(connection, "south")
         wait_until(lambda: get_status(connection).rollout.release)
-        assert check_in(connection, "north", ["validation"]).validation_trial is None
         with open_device(connection, "south") as device:
             request = device.check_in(["validation"])
             assert device.download_candidate_model(request).version == list_versions(connection)[0]
@@ -107,6 +106,8 @@ def test_publisher_promotes_and_aborts_on_the_reports_of_devices(start_cluster, 
 
     upload_and_resolve(connection, "south")
     release = wait_until(lambda: get_status(connection).rollout.release)
+    # This announces a validator, so the gate accepts no further version.
+    assert check_in(connection, "north", ["validation"]).validation_trial is None
     run_fedpace("config", "set", directory, "retention.prune_after_versions=2", "--yes")
     wait_until(prune_versions)
     for name in ("north", "south"):

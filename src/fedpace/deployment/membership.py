@@ -7,6 +7,7 @@ can be repeated after a failure at any step.
 import asyncio
 import dataclasses
 import datetime
+import errno
 import time
 from contextlib import suppress
 from functools import partial
@@ -294,9 +295,19 @@ async def _install_node(connection: Connection, config: NodeConfig) -> NodeDirec
 def _retire_data(directory: NodeDirectory, retired_directory: Path) -> None:
     """Move the data aside. It may be the last copy of something, so only an operator deletes it."""
     timestamp = datetime.datetime.now(datetime.UTC).strftime("%Y%m%dT%H%M%S%f")
-    retired_directory.mkdir(mode=0o700, exist_ok=True)
     with lock_directory(directory):
-        directory.data_directory.rename(retired_directory / f"{directory.root.name}-{timestamp}")
+        # The node's directory can be on another file system, which a rename cannot leave.
+        for parent in (retired_directory, directory.root / RETIRED_DIRECTORY_NAME):
+            parent.mkdir(mode=0o700, exist_ok=True)
+            try:
+                directory.data_directory.rename(parent / f"{directory.root.name}-{timestamp}")
+                return
+            except OSError as error:
+                if error.errno not in (errno.EXDEV, errno.EBUSY):
+                    raise
+    raise InputError(
+        f"{directory.data_directory} is a mount point; unmount it, and repeat the command"
+    )
 
 
 async def _commit_member(connection: Connection, name: str, member: Member | None) -> None:
