@@ -267,6 +267,34 @@ async def test_transfer_without_an_end_does_not_hide_a_rollback(
     assert [item.headers.get("fedpace-job-in-progress") for item in check_ins[:2]] == [None, "1"]
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a job's transfers are polled")
+async def test_model_that_is_rolled_back_during_its_download_is_not_installed(
+    run_script, nodes, monkeypatch
+):
+    loop, versions = asyncio.get_running_loop(), []
+    slow_download = loop.create_future()
+
+    class Responses(list):
+        def pop(self, index):
+            *earlier_paths, path = get_paths(nodes)
+            if path.startswith("weights/1/"):
+                loop.call_later(0.3, slow_download.set_result, format_download(1))
+                return slow_download
+            if path.startswith("weights/2/"):
+                return format_download(2)
+            if 2 in versions:
+                self.clear()
+                return FORBIDDEN
+            return (
+                format_offer(2, minimum_inference_version=2) if earlier_paths else format_offer(1)
+            )
+
+    monkeypatch.setattr(runner, "_INITIAL_POLL_SECONDS", 0.01)
+    nodes.responses = Responses()
+    await run_script(install=lambda _, version: versions.append(version))
+    assert versions == [2]
+
+
 async def test_ranges_count_towards_the_data_cap(nodes, create_client):
     first_range = format_response(206, PAYLOAD[:14], "Content-Range: bytes 0-13/28")
     client = create_client(

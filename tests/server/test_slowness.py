@@ -119,6 +119,27 @@ async def test_fastest_peer_is_asked_to_take_the_roles_while_the_main_loop_is_bl
     wait_until(lambda: all(item.name != "slowness" for item in threading.enumerate()))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="a node measures only its machine")
+async def test_node_with_a_slow_link_gives_up_its_roles(tmp_path, monkeypatch):
+    call_names = []
+
+    async def answer_late(_, member, call, request, timeout_seconds):
+        await asyncio.sleep(0.1)
+        call_names.append(call.name)
+        return FAST_PEERS[member.name]
+
+    monkeypatch.setattr(slowness, "send_call", answer_late)
+    monkeypatch.setattr(delay_probe.DelayProbe, "get_typical_seconds", lambda _: 0.002)
+    members = [Member(name, "localhost", 1, 2, 3, 4) for name in ("slow", *FAST_PEERS)]
+    tls = create_authority().issue_node_files(tmp_path, "slow", [])
+    monitor = slowness.SlownessMonitor(
+        "slow", lambda: members, tmp_path, tls, Mock(), Mock(), None, Mock()
+    )
+    for _ in range(10):
+        await monitor._compare_delays()
+    assert "take_roles" in call_names
+
+
 def test_probe_reports_slow_and_hung_fsyncs(tmp_path, monkeypatch):
     probe, is_released = delay_probe.DelayProbe(tmp_path, lambda: None), threading.Event()
     monkeypatch.setattr(delay_probe, "_NORMAL_INTERVAL_RANGE", (0, 0))
