@@ -60,3 +60,30 @@ The failover no longer cancels a read of the roster for taking three round trips
 Adding the learner before the removal would overlap the second and the fifth step. By the table, that still takes over 10 s, and it needs a fourth member in the membership model, so it was not built.
 
 Of those runs, the one with two returns had no violation, and the one with four was not checked, because its data was deleted too early. An earlier one with a single return shared its cores with two other test runs, and failed guarantee 12: 4% of its uploads timed out.
+
+## Third attempt
+
+The same six nodes and load, on three otherwise idle cores. A site lost its power or was cut off until its vote had moved, and every request of its return was traced. One took 14.4 s, of which all but the first row and etcd's two starts is about 120 round trips:
+
+| Step | Seconds | Why it is sequential |
+|---|---|---|
+| Answering for 1 s, and two polls | 1.3 | The only fixed waits |
+| Checking that the node can run etcd, and that the pair commits | 1.1 | A working voter is about to be removed |
+| Removing the stand-in | 2.2 | Ten commits, for `ONE_CHANGE`, `SETTLED_PAIR` and the stored roster |
+| The invitation, and reading the roster twice | 1.1 | `STORE_AFTER_BARRIER` |
+| Checking the leader's data, and adding the learner | 1.7 | The learner inherits that data |
+| Starting etcd, and receiving its log | 2.4 | etcd's own handshakes. It grows with the log |
+| Comparing the data, and the promotion | 2.0 | `STORE_BEFORE_PROMOTION` |
+| Defragmenting, comparing again, and a restart with the client port | 2.7 | Only a voter can defragment |
+
+Five steps could go without touching a rule: half of the first second, most of one poll, one barrier after the invitation, the release check's turn, and a follower's forwarding of the addition and the promotion. Runs of three returns alternated:
+
+| Seconds from serving | Until the promotion | Until `running` |
+|---|---|---|
+| As released | 11.7, 11.5, 12.8; 10.7, 11.5, 12.3 | 13.3 to 15.6 |
+| With all five | 10.8, 10.1, 11.8; 11.0, 9.8, 10.2 | 12.5 to 14.4 |
+| As released, without added delay | 1.9, 2.5, 2.1 | 2.2 to 3.1 |
+
+**That gains a tenth, and still misses 10 s,** so the changes are only in `experiments/faster_vote_return.patch`, and were not run against the tests of the start gate. No run lost an update or gave a wrong answer. The short runs had no evidence for guarantee 37, and mostly none for 26. One with the changes, while tests shared its cores, failed 33: a returned node acknowledged nothing for 3.5 s.
+
+**The precondition stays.** While a site is away, another has two of the three votes, or else two voters remain. Either way one more site's loss stops the service until a membership change has committed, and that cannot begin before the site returns. So the window is never empty. No number can replace `node wait` either, since the learner must first receive a database that can reach 8 GiB. The manual now gives the measured times.

@@ -32,3 +32,18 @@ With answers 4.5 s late from the beginning, a new cluster ran after 29 s, and al
 **Cost.** None while lookups are fast. A member keeps the proxy until its next start, and loses its peers while its node's process is paused. The median append took 6.4 ms with a proxy for every member in another process, and 6.1 ms without. The proxy was not measured in a node under load.
 
 **Test.** `tests/log/etcd/test_slow_name_server.py`. It needs root.
+
+## Still open: running members need the name server
+
+"The running members need none" is wrong once lookups fail. An independent tester (a model) saw a voter stay out for 130 s, and the cluster developer (a model) repeated it on three nodes under load, with two partitions for each delay:
+
+| Delay of answers | After a partition of 10 or 25 s |
+|---|---|
+| 2.5 s | The voter was back in 4 s, without a rejoin |
+| 5.5 s, above the resolver's timeout | It was not back in 150 s. The other two kept serving |
+
+The member that was cut off could not connect again, and rejoined with the proxy. The leader had none, and it must open the connection that sends a snapshot. The voter ran 2 s after the lookups were fast again.
+
+etcd reads its proxy only at its start. Restarting either of two voters stops the service. Giving every member the proxy from the start lets the test's member connect, but a pause of the node's process would then cut off its member too, in every cluster with host names. A separate proxy process would avoid that, and was not built. Addresses in `/etc/hosts` avoid the lookups.
+
+The expected failure is in the same test file.
