@@ -61,6 +61,20 @@ A gain of 10% was served in at least 18 of 20 runs of each cell, after 65 to 920
 
 A gain of 15% was served in 9 or 10 of 10 runs with 3,000 devices, and in 7 to 9 with 500. The last cell has only about five devices that hold the loss.
 
+## Faulty firmware without losses
+
+The earlier failure, `siamese-1` with reversed updates and seed 22, now peaks at 1.00. But of the seeds 22 to 41 without any loss, two peak at 1.13 and 1.14 (`measure_protection` in `benchmarks/validation.py`, five hours, 300 devices). Each trial accepted its candidate as harmless without a significant gain, from 56 and 120 probes. The slopes were biased, so more probes would not help.
+
+**Attempt, not shipped.** Without losses, a trial of probes accepted only a significant gain.
+
+| | Before | With that rule |
+|---|---|---|
+| Those 20 runs: peaks above 1.05 | 2 | 0 |
+| Their mean final loss, over the first | 0.453 | 0.470 |
+| 20 held-out cases without a fault, seed 51: final loss | 1 | 0.93 to 1.07 |
+
+It was written after reading those two trials, and no further faulty runs checked it. It also failed two cases of `test_busy_cohort_without_sampled_probes_has_not_departed`, at 4 against a required 5. No narrower rule was tried.
+
 ## The testers' scripts
 
 All 53 scripts of the served model's earlier bugs passed, in one run each or two, on builds that lacked the last one or two small changes of the gate.
