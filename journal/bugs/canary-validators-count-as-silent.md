@@ -10,8 +10,10 @@
 
 **Rejected, by reasoning only.** Counting no silence during a release. Validators that have really left also stall the stage, and `validators_silent` would then never be raised.
 
+**Regression.** Another tester (a model) found that one canary device that announced validation and never reported then aborted six of six releases, because the gate retries such devices every 30 hours. A retry now voids no approval until a report arrives. So validators that first appear during a retry, and only in the canary, can miss one release.
+
 **Cost.** Validators that have left hold the gate until the release ends, and for half of the timeout after it. A canary's first announcement aborts a release whose stages need no reports, as that of any other device does.
 
-**Test.** The first two tests of `tests/rollout/test_unasked_validators.py`.
+**Test.** The tests of the canary and of a retry in `tests/rollout/test_unasked_validators.py`.
 
 `test_publisher_promotes_and_aborts_on_the_reports_of_devices` relied on the lost announcement to keep the gate off. It now checks that the canary is not asked during its third release, instead of the first two.

@@ -8,7 +8,7 @@ from fedpace.serving.check_ins import should_ask_device
 from fedpace.serving.requests import has_validators
 from fedpace.serving.step_inputs import get_step_inputs
 from tests.support.rollout import change_channels, change_settings, publish_update, store_labels
-from tests.support.stages import NORTH, SOUTH, create_fleet
+from tests.support.stages import NORTH, SOUTH, apply_due_record, build_report, create_fleet
 from tests.support.validation import GateDriver, create_validators
 
 TIMEOUT_SECONDS = 40_000
@@ -94,3 +94,33 @@ def test_refusal_ends_with_the_timeout_once_every_validator_is_excluded(excluded
     assert has_validators(driver.metadata)
     publish_until(driver, 1.5 * TIMEOUT_SECONDS)
     assert has_validators(driver.metadata) == (excluded_count < len(driver.validators))
+
+
+@pytest.mark.parametrize("has_reported", [False, True])
+def test_retry_of_a_validator_that_never_reported_aborts_no_release(has_reported):
+    silent, other = create_validators(2, "lab")
+    driver = GateDriver([], lambda _, version: 1.0, maximum_interval_seconds=2000)
+    store_labels(driver.coordinator, {silent.device_id: ("ring=lab",)})
+    change_settings(driver.coordinator, "rollout.stages=['ring=lab']", "rollout.report_count=0")
+
+    def check_in(device_id):
+        return driver.apply_record(
+            records.ValidationRequestRecord(driver.now_seconds, device_id, "")
+        )
+
+    assert check_in(silent.device_id)
+    driver.publish_version()
+    assert check_in(silent.device_id)
+    publish_until(driver, 7000)
+    assert apply_due_record(driver.coordinator) == "promote"
+    publish_until(driver, 15_000)
+    assert check_in(silent.device_id)
+    driver.publish_version()
+    assert has_validators(driver.metadata)
+    if has_reported:
+        assert check_in(other.device_id)
+        report = build_report(
+            driver.coordinator, other.device_id, driver.gate.trial.number, (1.0, 1.0)
+        )
+        assert driver.apply_record(report)
+    assert apply_due_record(driver.coordinator, 10**6) == ("abort" if has_reported else "promote")

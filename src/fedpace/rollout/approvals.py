@@ -47,7 +47,11 @@ def lacks_hook_approval(metadata: Metadata, offer: Offer) -> bool:
 def lacks_trial_approval(metadata: Metadata, offer: Offer) -> bool:
     if (approval := offer.approval) is None or approval.is_validated:
         return False
-    return requests.has_validators(metadata) if approval.is_gated else requests.is_gating(metadata)
+    # Devices that never report get another chance every few intervals, which is no stricter gate.
+    is_retry = metadata.serving.is_retrying and metadata.settings.validation.mode == "auto"
+    if requests.has_validators(metadata) and not is_retry:
+        return True
+    return not approval.is_gated and requests.can_probe(metadata)
 
 
 def are_limits_stricter(settings: Settings, previous: Settings) -> bool:

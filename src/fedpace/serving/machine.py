@@ -270,7 +270,7 @@ def apply_report(state: LedgerState, record: ValidationReportRecord) -> bool:
         work_fraction=min(1.0, record.sample_count / _USUAL_SAMPLE_COUNT),
     )
     gate.has_reports, gate.silence_seconds = True, 0.0
-    gate.publication_seconds, gate.idle_expiry_count = None, 0
+    gate.publication_seconds, gate.idle_expiry_count, gate.is_retrying = None, 0, False
     groups.record_report(gate, invitation, metadata.settings.validation, now_seconds)
     if gate.trial is not None and gate.trial.number == record.trial:
         gate.trial.report_count += 1
@@ -434,6 +434,7 @@ def _count_silence(metadata: Metadata) -> None:
         gate.idle_expiry_count = min(gate.idle_expiry_count + 1, _MAX_IDLE_EXPIRY_COUNT)
     retry_seconds = _RETRY_RATIO * settings.maximum_interval_seconds
     if gate.has_reports or not gate.has_asked or gate.silence_seconds > retry_seconds:
+        gate.is_retrying |= gate.has_asked and not (gate.has_reports or is_format_4(metadata))
         gate.forget_validators()
 
 

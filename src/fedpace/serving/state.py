@@ -340,6 +340,7 @@ class ServingGate(GateBase):
     # Before the first report: whether a device was asked, and how often the gate ended without one.
     has_asked: bool = False
     idle_expiry_count: int = 0
+    is_retrying: bool = False  # From format 5 on: it has also ended although devices were asked.
 
     # The budgets. Probes are paid for with updates, and validations with time.
     probe_credit: float = 0.0
