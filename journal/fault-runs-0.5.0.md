@@ -17,7 +17,7 @@ Every run of the suite's maintainer (a model) is listed. All had seed 1, on a vi
 | `0c040966` | 8; 3 for the pass | `administration.pruning` | `failover`, `overload` |
 | `ba4f6ae6` | 8 for the first, else 3 or 4 | `failover`, `voters.with_operator`, `processes`, `failed_writes.cluster` | |
 
-None of the 65 earlier scenarios was skipped. `administration.nodes` has not run since its last fix, and `sum_tree` and `incremental_seals.archive` only [while they were written](#runs-without-a-verdict).
+None of the 65 earlier scenarios was skipped. `administration.nodes`, `sum_tree` and `incremental_seals.archive` passed [later](#runs-for-the-last-two-failures).
 
 | Failure | Cause | Outcome |
 |---|---|---|
@@ -27,10 +27,29 @@ None of the 65 earlier scenarios was skipped. `administration.nodes` has not run
 | `voters.with_operator` again: a node was started twice, and another was not killed | The harness took the nodes after the third for those without a vote | It follows the voters, from `ba4f6ae6` on |
 | `administration.nodes` on `abc11613`: the export did not verify | [An integer in a float field](bugs/integer-fails-verification.md) | Fixed in `b2f0e8ff`, with which that export verifies |
 | `failover`, check 12: 3.3% of the uploads failed | The maintainer ran tests and a replay on six of its eight cores, from before the first timeout | Repeated without them |
-| `slow_nodes`, check 36: a p99 of 109 ms after 33, and of 459 after 64 | Each slow node was detected within 4 s. In both windows the hypervisor took 17 to 29% of the time for 10 to 20 s. After that, the second's p99 was 62 ms. But the first's was already 73 ms before it, so steal time does not explain everything | **Open.** Not repeated, and no fix was tried |
-| `overload`: the cluster was not restored 90 s after the killed publisher's start | That node needed 20 s to serve, and 43 more to vote again, since it had been removed while down for 19 s. It gave no status until 71 s, and still lacked 76 copies at the limit. It [once took 62 to 68 s](bugs/slow-restore.md). Which change costs the time was not established. Every check of the history passed | **Open.** Not repeated, and no fix was tried |
+| `slow_nodes`, check 36: a p99 of 109 ms after 33, and of 459 after 64 | Each slow node was detected within 4 s. In both windows the hypervisor took 17 to 29% of the time for 10 to 20 s. After that, the second's p99 was 62 ms. But the first's was already 73 ms before it, so steal time does not explain everything | **[Open.](bugs/slow-node-doubles-the-tail.md)** It failed again, and then passed narrowly |
+| `overload`: the cluster was not restored 90 s after the killed publisher's start | That node needed 20 s to serve, and 43 more to vote again, since it had been removed while down for 19 s. It gave no status until 71 s, and still lacked 76 copies at the limit. It [once took 62 to 68 s](bugs/slow-restore.md). Which change costs the time was not established. Every check of the history passed | [Fixed](bugs/slow-restore.md#release-050) in `e07f7bdf` |
 
 The other histories of the first five rows also pass the [stricter checks](fault-suite-gaps.md).
+
+## Runs for the last two failures
+
+A developer (a model) made these, with seed 1 and no steal time.
+
+| Source | Scenario | Cores | Result |
+|---|---|---|---|
+| `209b77d1` | `overload` | 8 | **Failed:** not restored within 90 s. Stopped before its checks |
+| The same, under a profiler | `overload` | 3 | **Failed** likewise, and stopped |
+| The same with trial changes | `overload` | 2 to 6, partly shared | [Twelve runs](bugs/slow-restore.md#release-050) without the checks of the history. Two missed the 90 s |
+| `209b77d1` | `slow_nodes` | 5 | **Failed** check 36 in two of four faults |
+| The same with trial changes and a stall detector | `slow_nodes`, for 100 s | 4 | Passed its two faults |
+| An earlier form of `e07f7bdf` | `administration.nodes` | 4 | Passed: 24 faults, 33,079 acknowledged |
+| `e07f7bdf` | `sum_tree`, `incremental_seals.archive` | 4 | Passed: 14 and 12 faults, 3,918 and 9,550 acknowledged |
+| `e07f7bdf` | `processes` | 3 | Passed: 8 faults, 18,788 acknowledged |
+| `fa349f99` | `overload` | 8 | Passed: restored after 45 and 46 s, 69 acknowledged per second |
+| `fa349f99` | `embedded` | 2 | Passed: 15 faults, 9,039 acknowledged |
+| `fa349f99` | `slow_nodes` | 6 | Passed, but with [a ratio of almost 2](bugs/slow-node-doubles-the-tail.md) |
+| `fa349f99` | `failover` | 8 | Passed: 7 faults, and acknowledgements stalled for at most 0.7 s |
 
 ## The demos
 

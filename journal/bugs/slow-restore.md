@@ -32,10 +32,47 @@ The cost of the first is that a repair waits 3 s for a paused holder, about once
 
 ## Not tried
 
-- A niceness above 3 for workers. It would raise the ledger process's share by about a third, but health checks pass through the workers, and other programs would starve them sooner.
-- Serving repairs from the workers, and a limit that resumes at once after it has lapsed.
+Serving repairs from the workers, and a limit that resumes at once after it has lapsed.
 
 **Tests.** `tests/extents/test_busy_nodes.py`, and `test_worker_limits_requests_for_the_lag_of_its_own_loop` in `tests/server/test_backpressure.py`.
+
+## Release 0.5.0
+
+**Found by** the [fault suite](../fault-runs-0.5.0.md). It failed in both of two repeats, without steal time.
+
+| Phase | Seconds after the start | Why |
+|---|---|---|
+| Imports and the snapshot | To 15 | The ledger process got 14% of the core |
+| Applying the unsealed records | To 26 | The same share |
+| etcd's join | To 55 to 59 | Its saturated event loop. In over a quarter of a profile's samples, a thread also parsed all TCP sockets, to find etcd's metrics port for each poll |
+| Repair | Beyond 90 | 4 to 10 MB/s, in batches of 32 MiB that each took 3 to 8 s, while devices added about 20 MB/s |
+
+**Cause.** Devices kept most of the core. A worker starts requests after a punctual timer, which is meant to show idle time. The scheduler gave each queue about two such timers per second, on a core that was never idle.
+
+Two suspects were not the cause. The background window stayed at 4 to 11 MB for each path. A restarted voter rejoins as an empty learner even if it was not removed.
+
+Each row is one run, with the metrics port cached, and most ran beside one or two others. The scenario requires 90 s and 50 acknowledgements per second. A rate in brackets omits the retries after the load, which add an estimated 10 to 25.
+
+| Workers' niceness | Repair batch, MiB | Other changes | Restored after, s | Acknowledged per second |
+|---|---|---|---|---|
+| 3 | 32 | | Over 90 | (88) |
+| 3 | 128 | Twice the concurrent reads | Over 90 | 95 |
+| 3 | 96 | No start on a punctual timer, once the node serves | 76 | (68) |
+| 3 | 96 | The same, with 8 requests for 16 | 68 | (61) |
+| 4 | 128 | | 68, 67 | 75 |
+| 4 | 128 | Twice the concurrent reads | 57, 71 | 84 |
+| 5 | 32 | | 58, 53 | 62 |
+| **5** | **96** | | 43, 41 | (47) |
+| **5** | **96** | | 46, 46 | 74 |
+| 7 | 96 | | 28, 29 | (40) |
+| 7 | 96 | One core for the recorders | 26, 27 | (63) |
+| 8 | 96 | The same | 21 | (59) |
+
+**Fix.** Workers have a niceness of 5, a walk repairs 96 MiB or 8,192 extents at a time, and the metrics port is cached. The scenario then passed, with 45 and 46 s, and 69 acknowledgements per second. No gain of the cache alone is established.
+
+**Cost.** The time mostly comes from the devices. That core acknowledges about a quarter less over the scenario, and as few as 15 per second during the restart. Other programs in the node's scheduling group also starve the workers sooner, which was not measured. On a core that is a quarter slower, the scenario would probably miss its rate instead.
+
+**Tests.** `tests/log/etcd/test_metrics_port.py` and `test_walk_batches_are_large_but_bounded_in_count`. Only the scenario tests the niceness.
 
 ## Downloads behind a rebuild
 

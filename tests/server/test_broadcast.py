@@ -82,6 +82,22 @@ async def test_no_query_waits_for_a_member_that_has_failed():
     reply.set_result(encode_value(b""))
 
 
+@pytest.mark.xfail(strict=True, raises=AssertionError, reason="only a query renews the skip")
+async def test_query_after_a_pause_does_not_wait_for_a_member_that_is_still_slow(monkeypatch):
+    monkeypatch.setattr(broadcast, "time", clock := SimpleNamespace(monotonic=lambda: 0.0))
+    peer, reply = Peer(), asyncio.get_running_loop().create_future()
+    query = register_optional_query(peer.broadcast)
+    await query(0)
+    peer.call, clock.monotonic = lambda *_, **__: reply, lambda: 5.0
+    later_query = asyncio.create_task(query(0))
+    for _ in range(20):
+        await asyncio.sleep(0)
+    is_answered = later_query.done()
+    reply.set_result(encode_value(b""))
+    await later_query
+    assert is_answered
+
+
 async def test_slow_node_fails_only_its_peers_optional_queries():
     handlers = {}
     replica = SimpleNamespace(node_name="node1")
