@@ -134,9 +134,9 @@ def test_commands_report_what_they_cannot_do_while_one_of_two_sites_is_down(
     assert "may not list" in run_fedpace("token", cluster.directory, "meter").stderr
     with monkeypatch.context() as patch:
         patch.setattr("fedpace.client.admin._DEADLINE_SECONDS", 5.0)
-        with pytest.raises(UnavailableError, match=r"^no attempt succ.*no effect.*declare-lost"):
+        with pytest.raises(UnavailableError, match=r"^no attempt succ.*declare-lost.*may still"):
             call_admin(cluster.connection, lambda client: client.roll_back(0))
-    wait_until(lambda: "a rollback has no effect" in str(get_status(cluster.connection).problems))
+    wait_until(lambda: "a rollback fails" in str(get_status(cluster.connection).problems))
     run_fedpace("domain", "declare-lost", cluster.directory, "b", "--yes")
     assert call_admin(cluster.connection, lambda client: client.roll_back(0)) == version + 1
 

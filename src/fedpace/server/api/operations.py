@@ -29,8 +29,8 @@ from fedpace.transport.http.messages import Request, Response, build_json_respon
 # The command gives up after 20 s. A much later rollback or pin would surprise its operator.
 _MAX_READ_SECONDS = 60.0
 _UNSTORED_WEIGHTS_MESSAGE = (
-    "this attempt had no effect, since it must first store the weights. If a failure domain is "
-    "down, restore it or run `fedpace domain declare-lost`"
+    "the weights cannot be stored. If a failure domain is down, restore it or run `fedpace domain "
+    "declare-lost`. A paused node may still execute the command later, so check `fedpace events`"
 )
 
 

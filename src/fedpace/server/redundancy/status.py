@@ -75,7 +75,7 @@ def find_redundancy_problems(metadata: Metadata, nodes: _Nodes) -> Iterator[Prob
     minority_names = sorted(voter.name for voter in domains.minority_voters if is_required)
     if up_names and domains.count_domains(up_names) < domains.required_domain_count:
         domain_name = domains.by_node.get(min(up_names))
-        causes = f"only domain {domain_name} has a running node, so a rollback has no effect either"
+        causes = f"only domain {domain_name} has a running node, so a rollback fails too"
     elif up_names and minority_names and voting_names.isdisjoint(minority_names):
         causes = f"without {', '.join(minority_names)}, the ledger is in one domain"
     else:
