@@ -50,6 +50,7 @@ A developer (a model) made these, with seed 1 and no steal time.
 | `fa349f99` | `embedded` | 2 | Passed: 15 faults, 9,039 acknowledged |
 | `fa349f99` | `slow_nodes` | 6 | Passed, but with [a ratio of almost 2](bugs/slow-node-doubles-the-tail.md) |
 | `fa349f99` | `failover` | 8 | Passed: 7 faults, and acknowledgements stalled for at most 0.7 s |
+| `fa349f99` | `network_and_power`, `workers.cluster` | 3 each | Passed: 19 faults and 39,976 acknowledged together |
 
 ## The demos
 
