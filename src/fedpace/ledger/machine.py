@@ -306,6 +306,7 @@ def _apply_control_record(
                 channels.observe_settings(state, previous_settings)
         case records.PauseRecord():
             metadata.is_paused = record.is_paused
+            stage_trials.observe_pause(metadata, record)
         case records.MemberRecord(member=member) if member is not None:
             metadata.members[record.name] = member
             absences.discard_former_members(metadata)

@@ -14,6 +14,7 @@ from fedpace.rollout.counts import DeviceCounter
 from fedpace.rollout.failures import ALL_DEVICES
 from fedpace.rollout.membership import EVERY_DEVICE, compute_shares
 from fedpace.rollout.promotion import count_failed_devices, review_release
+from fedpace.rollout.stage_trials import get_stage_end_seconds
 from fedpace.rollout.state import Release
 
 # A stage that has had no verdict for this long after its least duration is a problem.
@@ -43,7 +44,7 @@ def find_rollout_problems(state: LedgerState, now_seconds: float) -> Iterator[Pr
     if (release := metadata.channels.release) is None:
         return
     review, version = review_release(metadata, release, now_seconds), release.offer.version
-    end_seconds = release.stage_time_seconds + metadata.settings.rollout.stage_seconds
+    end_seconds = get_stage_end_seconds(metadata, release)
     is_manual = is_promotion_manual(metadata)
     if review.action == "abort" and (is_manual or metadata.is_paused):
         yield Problem(

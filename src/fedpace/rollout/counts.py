@@ -33,10 +33,8 @@ class DeviceCounter:
         self._metadata, table = state.metadata, state.labels
         self._stride = max(math.ceil(len(state.devices) / _MAX_SCANNED_COUNT), 1)
         devices = state.devices.get_rows()[:: self._stride]
-        self._device_rows = table.find_rows(devices["key_high"], devices["key_low"])
-        self._device_positions = np.asarray(compute_position(devices["key_high"]))
-        has_row = self._device_rows["key"] == devices["key_high"]
-        self._unlabelled_positions = self._device_positions[~has_row]
+        has_row = table.has_rows(devices["key_high"], devices["key_low"])
+        self._unlabelled_positions = np.asarray(compute_position(devices["key_high"][~has_row]))
         self._is_table_scanned = table.row_count <= _MAX_SCANNED_COUNT
         if self._is_table_scanned:
             shards = list(map(table.get_columns, range(SHARD_COUNT if table.row_count else 1)))
@@ -51,20 +49,6 @@ class DeviceCounter:
     def count_canary(self, release: Release) -> int:
         others = self._count_devices([EVERY_DEVICE], release.stages, release.tag)
         return max(self.count_selected([EVERY_DEVICE]) - others.expected, 0)
-
-    def count_idle(self, release: Release, excluded: Sequence[str]) -> int:
-        """Return a lower bound on the canary's devices that may train, but have no update."""
-        rows, positions = self._device_rows, self._device_positions
-        canary_shares, excluded_shares = (
-            compute_shares(self._metadata, item)[rows["set_index"]]
-            for item in (release.stages, excluded)
-        )
-        is_canary = (positions < canary_shares) | (rows["release_tag"] == release.tag)
-        count = self._stride * int(np.count_nonzero(is_canary & (excluded_shares == 0)))
-        error = math.sqrt((count + self._stride) * (self._stride - 1))
-        included = self._count_devices([EVERY_DEVICE], excluded, None).expected
-        canary_count = included - self.count_added(release, "", excluded).expected
-        return max(math.floor(canary_count - count - _NORMAL_VALUE * error), 0)
 
     def count_added(self, release: Release, stage: str, excluded: Sequence[str]) -> DeviceCount:
         """Count the devices that `stage` would add to the canary, and that can validate."""

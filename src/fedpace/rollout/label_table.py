@@ -44,22 +44,19 @@ class LabelTable:
             return set_indexes[position], release_tags[position]
         return 0, 0
 
-    def find_rows(self, high_keys: IntegerColumn, low_keys: IntegerColumn) -> NDArray[np.void]:
-        """Return the rows of the devices with these halves of their keys, or zeros without one."""
-        rows = np.zeros(len(high_keys), LABEL_DTYPE)
+    def has_rows(self, high_keys: IntegerColumn, low_keys: IntegerColumn) -> NDArray[np.bool_]:
+        """Return which of the devices with these halves of their keys have a row."""
+        has_row = np.zeros(len(high_keys), np.bool_)
         if not self.row_count:
-            return rows
+            return has_row
         shard_indexes = (low_keys % SHARD_COUNT).astype(np.uint8)
         order = np.argsort(shard_indexes, kind="stable")
         stops = np.cumsum(np.bincount(shard_indexes, minlength=SHARD_COUNT))
         for indexes, columns in zip(np.split(order, stops[:-1]), self._columns, strict=True):
             if len(keys := np.frombuffer(columns[0], LABEL_DTYPE["key"])):
-                positions = keys.searchsorted(high_keys[indexes])
-                is_found = keys.take(positions, mode="clip") == high_keys[indexes]
-                for name, column in zip(_COLUMN_NAMES, columns, strict=True):
-                    values = np.frombuffer(column, LABEL_DTYPE[name])
-                    rows[name][indexes[is_found]] = values[positions[is_found]]
-        return rows
+                queries = high_keys[indexes]
+                has_row[indexes] = keys.take(keys.searchsorted(queries), mode="clip") == queries
+        return has_row
 
     def get_columns(self, shard_index: int) -> Columns:
         """Return read-only views of one shard's columns."""

@@ -46,17 +46,6 @@ def review_release(metadata: Metadata, release: Release, now_seconds: float) -> 
     if (failed_count := count_failed_devices(release)) >= max(failed_limit, _MIN_FAILED_COUNT):
         prefix = "about " * (len(release.failed_keys) == MAX_FAILED_COUNT)
         return Review("abort", f"{prefix}{failed_count:,} of its devices could not run it")
-    # Labelled devices may not be installed. By the stage's end, most others have had an update.
-    remaining_seconds = release.stage_time_seconds + settings.stage_seconds - now_seconds
-    active_count = max(release.device_count - release.idle_count, 0) + failed_count
-    if (
-        release.idle_count
-        and remaining_seconds <= 0
-        and failed_count >= _MIN_FAILED_COUNT
-        and failed_count > settings.max_failure_share * active_count
-    ):
-        text = f"{release.idle_count:,} labelled ones have never sent an update"
-        return Review("abort", f"{failed_count:,} of its devices could not run it, and {text}")
     if approvals.lacks_hook_approval(metadata, release.offer):
         return Review("abort", "no acceptance by the evaluation hook in force is on record")
     # The stage's own reports can stand in for the gate's.
@@ -68,8 +57,8 @@ def review_release(metadata: Metadata, release: Release, now_seconds: float) -> 
         return Review(None, explanation)
     if trial.is_final or (is_worse and metadata.format_version < 5):
         return Review("abort", explanation)
-    if remaining_seconds > 0:
-        return Review(None, f"{explanation}; the stage lasts another {remaining_seconds:,.0f} s")
+    if (seconds := stage_trials.get_stage_end_seconds(metadata, release) - now_seconds) > 0:
+        return Review(None, f"{explanation}; the stage lasts another {seconds:,.0f} s")
     return Review("abort" if is_worse else "promote", explanation)
 
 

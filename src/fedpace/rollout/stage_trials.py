@@ -14,7 +14,7 @@ from functools import partial
 from itertools import islice
 
 from fedpace.ledger.devices import compute_device_key
-from fedpace.ledger.records import StageRequestRecord, ValidationReportRecord
+from fedpace.ledger.records import PauseRecord, StageRequestRecord, ValidationReportRecord
 from fedpace.ledger.state import LedgerState, Metadata
 from fedpace.protocol.labels import parse_selector
 from fedpace.protocol.messages import Feature
@@ -62,7 +62,6 @@ def update_trial(state: LedgerState, *, has_same_selection: bool = False) -> Non
         return
     counter = DeviceCounter(state)
     release.device_count = counter.count_canary(release)
-    release.idle_count = counter.count_idle(release, metadata.settings.jobs.excluded)
     count = counter.count_added(release, stage, metadata.settings.jobs.excluded).minimum
     if has_same_selection:
         release.trial.sampled_count += count - release.trial.device_count
@@ -75,11 +74,25 @@ def update_trial(state: LedgerState, *, has_same_selection: bool = False) -> Non
 def observe_version(state: LedgerState) -> None:
     """Devices without labels become known by their updates, so a young fleet's stages grow."""
     release = state.metadata.channels.release
-    if release is not None and (
-        len(state.devices) > _GROWTH_RATIO * release.known_count
-        or _is_idle_count_outdated(state, release)
-    ):
+    if release is not None and len(state.devices) > _GROWTH_RATIO * release.known_count:
         update_trial(state, has_same_selection=True)
+
+
+def observe_pause(metadata: Metadata, record: PauseRecord) -> None:
+    """No device is asked during a pause, so it does not count toward the sample's duration."""
+    release = metadata.channels.release
+    if release is None or (trial := release.trial).sampling_start_seconds is None:
+        return
+    time_seconds = max(metadata.time_seconds, record.event_time_seconds)
+    if trial.pause_start_seconds is not None:
+        trial.sampling_start_seconds += max(time_seconds - trial.pause_start_seconds, 0.0)
+    trial.pause_start_seconds = time_seconds if record.is_paused else None
+
+
+def get_stage_end_seconds(metadata: Metadata, release: Release) -> float:
+    """The sample needs a whole stage's time too, or else it lacks the rare devices."""
+    start_seconds = max(release.stage_time_seconds, release.trial.sampling_start_seconds or 0.0)
+    return start_seconds + metadata.settings.rollout.stage_seconds
 
 
 def build_request(
@@ -125,6 +138,8 @@ def apply_request(state: LedgerState, record: StageRequestRecord) -> bool:
             trial.number, trial.start_seconds = _allocate_number(metadata), None
         if trial.start_seconds is None:
             trial.start_seconds = record.time_seconds
+        if trial.sampling_start_seconds is None:
+            trial.sampling_start_seconds = record.time_seconds
         budget.charge_report(metadata.serving, metadata.settings.validation, record.time_seconds)
         _review_trial(metadata, trial)
     return True
@@ -163,16 +178,6 @@ def get_estimate(trial: StageTrial) -> StageEstimate | None:
     return trial.estimate or stage_review_format_4.estimate_change(trial)
 
 
-def _is_idle_count_outdated(state: LedgerState, release: Release) -> bool:
-    """Return whether the fleet's new devices could change a verdict on the canary's failures."""
-    active_count = release.device_count - release.idle_count
-    return (
-        release.idle_count > 0
-        and len(release.failed_keys) > state.settings.rollout.max_failure_share * active_count
-        and len(state.devices) - release.known_count > (_GROWTH_RATIO - 1) * active_count
-    )
-
-
 def _allocate_number(metadata: Metadata) -> int:
     metadata.channels.trial_count += 1
     return FIRST_TRIAL_NUMBER + metadata.channels.trial_count
@@ -205,6 +210,8 @@ def _follow_selection(state: LedgerState, release: Release, device_count: int) -
         if not _is_in_stage(state, trial, device_id):
             trial.request_times.pop(device_id, None)
             trial.losses.pop(device_id, None)
+    if not (trial.losses or trial.request_times):
+        trial.sampling_start_seconds = trial.pause_start_seconds = None
     trial.sampled_count = min(trial.sampled_count, device_count) if trial.losses else device_count
     _update_estimate(state.metadata, trial)
 
@@ -228,7 +235,8 @@ def _is_needed(state: LedgerState, record: StageRequestRecord) -> bool:
     times, open_count = trial.request_times, trial.required_count - trial.count_reports()
     oldest_seconds = record.time_seconds - state.settings.validation.report_timeout_seconds
     if state.format_version >= 5:
-        max_rank = trial.estimate.max_rank if trial.estimate else 0
+        is_affordable = record.time_seconds >= state.metadata.serving.budget_time_seconds
+        max_rank = trial.estimate.max_rank if trial.estimate and is_affordable else 0
         if open_count <= 0 and stage_review.compute_rank(trial, record.device_id) < max_rank:
             open_count = trial.required_count  # Its report would displace one from the sample.
         can_ask = open_count > 0 and _can_ask_device(state.metadata, trial, record)

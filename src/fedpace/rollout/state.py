@@ -94,6 +94,9 @@ class StageTrial(msgspec.Struct, forbid_unknown_fields=True):
     is_final: bool = False  # It is worse, whatever further reports say.
     device_count: int = 0  # A lower bound on the stage's known devices.
     sampled_count: int = 0  # The same, without those that labels or settings added after a report.
+    # Of the sample's first request, plus the durations of the pauses since.
+    sampling_start_seconds: float | None = None
+    pause_start_seconds: float | None = None
 
     def has_report(self, device_id: str) -> bool:
         return device_id in self.losses or device_id in self.changes
@@ -120,7 +123,6 @@ class Release(msgspec.Struct, forbid_unknown_fields=True):
     stage_time_seconds: float
     trial: StageTrial
     device_count: int = 0  # An estimate.
-    idle_count: int = 0  # From format 5 on: those of them that have labels, but never an update.
     known_count: int = 0  # The fleet's devices with an update, as of that estimate.
     failed_keys: list[int] = []  # Of its devices that could not run the model.
 
