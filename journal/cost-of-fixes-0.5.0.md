@@ -52,3 +52,22 @@ On one machine the nodes share their cores with the load, and have no links to f
 2. What is the p99 of an upload at 400 cycles/s with one of three nodes down, without and with packet loss? This needs three nodes of four cores and a load machine.
 
 Both releases alternate on the same machines, three times each, and each run has a new installation.
+
+The new code is 209b77d1, and each release had its own load generator and client. The machines are AMD EPYC virtual machines whose traffic passes tunnels that use their cores. Their speeds vary between runs, and by up to a factor of 2 between machines. Steal time is the share of the cores that the host withheld, on the worse of the two surviving nodes.
+
+### 400 cycles/s with one node down
+
+After `load --rate 400 --duration 20` as a warm-up, the third node was killed, and 16 s later `load --rate 400 --duration 40` was timed. The packet loss is between the nodes, each way, with `deploy/peer-routes.sh`. 0.4.0 ran first in each pair.
+
+| One value per run | 0.4.0 | 209b77d1 |
+|---|---|---|
+| **Upload p99, ms** | 184, 97, 87 | 144, 87, 114 |
+| p50 | 54, 36, 41 | 47, 35, 44 |
+| Steal, % | 6, 1, 6 | 4, 2, 3 |
+| **With 0.5% loss: p99** | 118, 105, 184 | **169, 438, 264** |
+| p50 | 43, 43, 64 | 56, 138, 77 |
+| Steal, % | 3, 6, 10 | 5, 18, 8 |
+
+Without loss the releases do not differ. **With loss the new code was slower in every pair.** Steal time may explain the second pair, but hardly the others. The cause was not examined.
+
+All runs carried 398 to 403 cycles/s, and every acknowledged update had a final receipt as applied. In ten runs the ledger's count equalled the acknowledgements, and the last versions replayed. In the other two (438 and 184 ms with loss), the script replaced the installation before the replay had ended.
