@@ -72,6 +72,11 @@ def verify_directory(
     duration_seconds = round(time.monotonic() - start_time, 3)
     if as_json:
         typer.echo(json.dumps(msgspec.to_builtins(report) | {"duration_seconds": duration_seconds}))
+    elif report.first_version == report.last_version:
+        typer.echo(
+            f"No version was recomputed: the replay starts and ends at version "
+            f"{report.last_version}. If pruning has overtaken it, repeat the command."
+        )
     else:
         typer.echo(
             f"Reproduced versions {report.first_version} to {report.last_version} bit for bit "
