@@ -10,8 +10,10 @@
 
 **Fix** (format 5). The sample consists of the reports with the lowest ranks, which are a hash of the device and the trial. A device with a lower rank is asked for as long as the stage lasts, so the sample is uniform over the devices that have checked in. It keeps changing, so only significant harm aborts before the stage's end.
 
+**Second fix.** Another tester (a model) showed that a sample that started late, after a pause or a change of the plan or the labels, was still decided by the first check-ins. A stage's time now counts from its first request, without pauses. The further requests also exceeded a low `max_reports_per_hour`, and now wait for that budget.
+
 **Cost.** A sample of k among n devices takes about k (1 + ln(n / k)) validations: 109 instead of 32 among 540. An insignificant rise on the largest sample aborts at the stage's end, and no longer at once.
 
-**Limits.** A stage that is shorter than twice the rare devices' interval still favours the frequent ones. Significant harm to the frequent devices aborts at once, although the others may gain more.
+**Limits.** Downtime counts toward the stage's time. A stage that is shorter than twice the rare devices' interval, or has too low a budget, still favours the frequent ones. Significant harm to the frequent devices aborts at once, although the others may gain more.
 
-**Tests.** `test_frequent_devices_do_not_fill_the_sample`. The other tests' devices now check in by rank, which keeps their exact counts.
+**Tests.** `test_frequent_devices_do_not_fill_the_sample`, `test_sample_that_starts_late_gets_a_whole_stage` and `test_displacing_requests_stay_within_the_budget`. Earlier tests of a promotion now count the sample's reports instead of the requests.

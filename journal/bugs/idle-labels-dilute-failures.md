@@ -1,13 +1,13 @@
 # Labelled devices that were not installed diluted a release's failures
 
-**Found by** an independent tester (a model), gate and roll-out.
+**Found by** an independent tester (a model), gate and roll-out. **Open: the fix aborted good releases, and was undone.**
 
 **Symptom.** 80 of a region's 2,000 labelled devices were installed, and all 80 failed to run a release. It became stable, since they were under 5%.
 
 **Cause.** The share's denominator was the count of labels.
 
-**Fix** (format 5). At a stage's end, the share omits labelled devices that may train but have never uploaded. Earlier, such a device may only not have had its turn.
+**Failed attempt** (3379bf4c). At a stage's end, the share omitted labelled devices that may train but have never uploaded. Another tester (a model) then had 1,000 installed devices, of which 30 trained. Three failures aborted the release, and would abort every later one. So did an outdated count of those devices.
 
-**Cost.** The ledger knows a working device only by an update. If the job rate has let few of a canary's devices train, the share is too high, and three failures can abort a release. Devices that uploaded once and have since been removed still count.
+The ledger knows a working device only by an update, so it has the same records for both fleets if none trains. A fix needs the nodes to log a sample of the devices that have installed the release.
 
-**Test.** `test_labelled_devices_without_updates_do_not_dilute_failures`.
+**Test.** `test_failures_are_a_share_of_the_installed_devices`, with an expected failure.

@@ -1,6 +1,7 @@
 """Channels in the state machine: who gets which version, and on what evidence."""
 
 import contextlib
+import math
 import random
 
 import msgspec
@@ -171,14 +172,19 @@ def test_next_stage_decides_from_its_own_devices(get_loss, expected_count, expec
     coordinator = create_fleet()
     assert apply_due_record(coordinator) == "promote"
     assert apply_due_record(coordinator, 1e9) is None
+    coordinator.get_time = lambda: 100.0  # At a second per record, the stage would end first.
     canary_ids, asked_ids = (
         list_canary_devices(coordinator.state),
         collect_reports(coordinator, get_loss),
     )
-    assert len(asked_ids) == expected_count
     assert set(asked_ids) <= set(NORTH) - canary_ids
     is_early = expected_action == "abort" and expected_count < 256
-    if not is_early:  # Only significant harm may cut the stage short.
+    if is_early:
+        assert len(asked_ids) == expected_count
+    else:
+        assert coordinator.state.metadata.channels.release.trial.count_reports() == expected_count
+        assert len(asked_ids) < expected_count * (1 + math.log(len(NORTH) / expected_count))
+        # Only significant harm may cut the stage short.
         assert apply_due_record(coordinator) is None
     delay_seconds = 0.0 if is_early else STAGE_SECONDS
     assert apply_due_record(coordinator, delay_seconds) == expected_action
@@ -212,7 +218,8 @@ def test_stage_needs_more_reports_as_a_young_fleet_becomes_known():
     coordinator.upload_updates(*((name, 1, 1.0) for name in SOUTH))
     coordinator.publish_version()
     assert apply_due_record(coordinator, 1e6) is None
-    assert len(collect_reports(coordinator, lambda _: 0.9)) == 32
+    collect_reports(coordinator, lambda _: 0.9)
+    assert coordinator.state.metadata.channels.release.trial.count_reports() == 32
 
 
 def test_pin_stops_every_automatic_step_and_status_names_the_harm():

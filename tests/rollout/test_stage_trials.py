@@ -62,7 +62,7 @@ def describe_release(coordinator):
     [
         (lambda index: (1.0, 0.6 if index % 8 else 12.0), "abort", "+102.5%"),
         (lambda index: (1.0, 0.6) if index % 4 else (20.0, 44.0), "abort", "+99.1%"),
-        (lambda index: (1.0, 1.3) if index % 4 else (20.0, 10.0), "promote", "-39.6%"),
+        (lambda index: (1.0, 1.3) if index % 4 else (20.0, 10.0), "promote", "-40.9%"),
         (lambda index: (1.0, 0.5 if index % 4 else math.nan), "abort", "not finite"),
         (lambda index: (0.0, 0.1), "abort", "changed by +"),
         (lambda index: (-2.5, -2.25), "abort", "+10.0%"),
@@ -109,7 +109,8 @@ def test_stage_tells_random_failures_from_a_surplus(served_failures, is_failed, 
 def test_failures_of_a_later_candidate_do_not_count_against_a_release():
     coordinator = start_release()
     coordinator.state.gate.failures[FailureKind.NON_FINITE_REPORT] = FailureHistory(ratio=100.0)
-    assert len(collect_reports(coordinator, lambda _: 0.5)) == 32
+    collect_reports(coordinator, lambda _: 0.5)
+    assert describe_release(coordinator).report_count == 32
     assert apply_due_record(coordinator, STAGE_SECONDS) == "promote"
 
 

@@ -3,7 +3,6 @@
 from fedpace.ledger import records
 from fedpace.rollout import stage_trials
 from fedpace.rollout.promotion import build_due_record
-from fedpace.rollout.stage_review import compute_rank
 from tests.support.core import MemoryCoordinator
 from tests.support.rollout import change_settings, check_in, publish_update, store_labels
 
@@ -52,17 +51,9 @@ def build_report(coordinator, device_id, trial_number, losses):
     return records.ValidationReportRecord(now_seconds, trial_number, device_id, *losses, 16)
 
 
-def collect_losses(coordinator, get_losses, device_ids=None):
-    """Return the devices that were asked. `get_losses` takes the index of a report.
-
-    By default, all devices check in by increasing rank, so no report displaces an earlier one.
-    """
-    asked_ids, release = [], coordinator.state.metadata.channels.release
-    if device_ids is None:
-        is_ranked = release is not None and coordinator.state.format_version >= 5
-        device_ids = NORTH + SOUTH
-        if is_ranked:
-            device_ids.sort(key=lambda name: compute_rank(release.trial, name))
+def collect_losses(coordinator, get_losses, device_ids=(*NORTH, *SOUTH)):
+    """Return the devices that were asked. `get_losses` takes the index of a report."""
+    asked_ids = []
     for name, number in request_validations(coordinator, device_ids):
         report = build_report(coordinator, name, number, get_losses(len(asked_ids)))
         assert coordinator.apply_record(report)
@@ -71,5 +62,5 @@ def collect_losses(coordinator, get_losses, device_ids=None):
     return asked_ids
 
 
-def collect_reports(coordinator, get_candidate_loss, device_ids=None):
+def collect_reports(coordinator, get_candidate_loss, device_ids=(*NORTH, *SOUTH)):
     return collect_losses(coordinator, lambda index: (1.0, get_candidate_loss(index)), device_ids)
