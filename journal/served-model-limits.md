@@ -75,6 +75,17 @@ The earlier failure, `siamese-1` with reversed updates and seed 22, now peaks at
 
 It was written after reading those two trials, and no further faulty runs checked it. It also failed two cases of `test_busy_cohort_without_sampled_probes_has_not_departed`, at 4 against a required 5. No narrower rule was tried.
 
+## A slow rise under trusted slopes
+
+`SlowSignFleet`'s updates keep showing a gain beyond the optimum. Three rules restricted trusted slopes unless the updates are known to be gradients. **None was shipped,** because each only moved the failures to other seeds. These are the seeds 0 to 31, with 300 versions each.
+
+| Trusted slopes may accept | Peaks above 1.05 | Highest | Mean peak | Highest best loss of a run |
+|---|---|---|---|---|
+| As shipped | 2 | 1.087 | 1.031 | 1.008 |
+| Only while the loss level is not above its reference | 3 | 1.087 | 1.032 | 1.008 |
+| Only if the probes' pooled losses fall | 2 | 1.074 | 1.021 | 1.054 |
+| Never | 5 | 1.060 | 1.020 | 1.054 |
+
 ## The testers' scripts
 
 All 53 scripts of the served model's earlier bugs passed, in one run each or two, on builds that lacked the last one or two small changes of the gate.

@@ -200,7 +200,7 @@ Another developer (a model), who wrote none of these changes, reran the earlier 
 | Change | Verdict | Now |
 |---|---|---|
 | The slow class must be within 10% at hour 8 instead of 6 | **Weakened.** Three seeds measure 1.109, 1.061 and 1.093 at hour 6, and the test's is the first | The limit at hour 6 is back, as an expected failure |
-| `SignFleet`'s clock | **Weakened.** A slower fleet is a valid one, and the test's own seed 1 rises by 8.7% with it; seed 12 by 5.6%. Trusted slopes accept a rise of 1.4% in each trial of 24 reports, until the loss level shows the sum. In seed 1, noise also confirmed a gain. No fix was tried | Both clocks run, and seed 1 of the slower one is an expected failure |
+| `SignFleet`'s clock | **Weakened.** A slower fleet is a valid one, and the test's own seed 1 rises by 8.7% with it; seed 12 by 5.6%. Trusted slopes accept a rise of 1.4% in each trial of 24 reports, until the loss level shows the sum. In seed 1, noise also confirmed a gain. [Three fixes](served-model-limits.md#a-slow-rise-under-trusted-slopes) failed | Both clocks run, and seed 1 of the slower one is an expected failure |
 | The clock of `test_buffer_units.py` | A fault of the test. A model with running statistics starts no trial until they have settled, by design, so equal weights require that the first trial comes later | Kept |
 | The expected failure for a tenth of lost jobs moved from seed 1 to 11 | **Weakened:** it dropped seed 1, which fails | Both seeds are expected failures |
 | That for a region with indistinct updates moved from seed 65 to 113 | Not weakened. Seed 65 peaks at 1.016, but the census reports an absence 32 minutes before the outage, so it shows nothing | Kept |
