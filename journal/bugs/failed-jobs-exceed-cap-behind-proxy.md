@@ -25,6 +25,8 @@ These are TLS bytes, of one run each. The served model did not change, so a real
 
 **Fix.** A node sends each change of a device's failure history to the others, at once and in batches. The later history wins, with the higher count of the month. A failed job is priced with a float32 upload.
 
-**Cost.** Under a cap, up to two small calls to each other node per failed job. At 10 MB, repeated failures delay the next job by 2 to 3 days instead of 1.5, also if they were stale updates. A node of 0.4.0, or one that was down, slow or cut off, misses a message, and can grant two more jobs.
+**Gaps of that fix.** Two more independent testers (models) restarted a node. It granted a job a day, 4.3 MB under a cap of 2.5, because the node that got each report took it for a repetition and sent nothing. And it counted from 0 again, which gave 8 further jobs at 100 MB. A node now also sends its history after a repeated report, and after it has received a lower count. Their scripts now give 1.0 MB, and two further jobs.
 
-**Tests.** The second to fourth of `tests/server/test_failed_jobs.py`.
+**Cost.** Under a cap, up to two small calls to each other node per failed job. At 10 MB, repeated failures delay the next job by 2 to 3 days instead of 1.5, also if they were stale updates. A node that was down, slow or cut off grants jobs until it hears of the next failure, and one of 0.4.0 never does. A restart of all nodes loses every count.
+
+**Tests.** The second to fifth of `tests/server/test_failed_jobs.py`.

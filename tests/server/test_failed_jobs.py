@@ -1,5 +1,7 @@
 """Under a data cap, a job without an accepted update delays the device's next job."""
 
+import itertools
+
 import pytest
 
 from fedpace.ledger.cap_budget import FailureHistory, compute_failure_delay, divide_cap
@@ -69,6 +71,25 @@ def test_history_of_another_node_replaces_only_an_earlier_one():
     assert merge_history(4, 0, False) == (5, 1, False)
     assert merge_history(1, 2, True) == (5, 2, True)  # From a node that has restarted.
     assert merge_history(1, MONTH_SECONDS, True) == (1, MONTH_SECONDS, True)
+
+
+@pytest.mark.parametrize("reporting_index", [0, 1])
+def test_restarted_node_learns_the_count_from_the_next_report(reporting_index):
+    coordinator, nodes, messages = MemoryCoordinator(), [FailedJobs(), FailedJobs()], []
+    change_settings(coordinator, CAP_SETTING)
+    metadata, now_seconds = coordinator.state.metadata, coordinator.get_time()
+    nodes[1].merge_history(metadata, "meter", FailureHistory(5, now_seconds, is_last_job=True))
+    for node in nodes:
+        node.on_change = lambda *message: messages.append(message)
+    nodes[0].record_job("meter")
+    nodes[reporting_index].record_failure(metadata, "meter", now_seconds + 1)
+    for _ in range(2):
+        sent_messages, messages[:] = list(messages), []
+        for message, node in itertools.product(sent_messages, nodes):
+            node.merge_history(metadata, *message)
+    assert not messages
+    assert nodes[0].find_history("meter") == nodes[1].find_history("meter")
+    assert nodes[0].find_history("meter").job_count == 5
 
 
 def test_first_failed_job_of_a_month_delays_nothing_in_any_cluster():

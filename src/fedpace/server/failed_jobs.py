@@ -18,7 +18,7 @@ _MAX_DEVICE_COUNT = 250_000
 class FailedJobs:
     def __init__(self) -> None:
         self._histories: OrderedDict[int, FailureHistory] = OrderedDict()  # By hash of device_id.
-        # Gets the device_id and its new history, for the changes that this node has made.
+        # Gets the device_id and its history, whenever another node may lack that.
         self.on_change: Callable[[str, FailureHistory], None] = lambda *_: None
 
     def record_failure(self, metadata: Metadata, device_id: str, now_seconds: float) -> None:
@@ -27,6 +27,7 @@ class FailedJobs:
             return
         history = self.find_history(device_id)
         if history is not None and history.is_last_job:
+            self.on_change(device_id, history)  # A node that lacks it may have offered a job.
             return
         count = _count_monthly_jobs(metadata, history, now_seconds)
         self._store_history(device_id, history := FailureHistory(count + 1, now_seconds, True))
@@ -38,11 +39,13 @@ class FailedJobs:
             self.on_change(device_id, history)
 
     def merge_history(self, metadata: Metadata, device_id: str, history: FailureHistory) -> None:
-        """Take another node's `history` if it is later. That node may have missed earlier jobs."""
+        """Take another node's `history` unless it is earlier, and correct a count that is low."""
         own = self.find_history(device_id)
-        if own is None or _get_sort_key(history) > _get_sort_key(own):
+        if own is None or _get_sort_key(history) >= _get_sort_key(own):
             count = max(history.job_count, _count_monthly_jobs(metadata, own, history.time_seconds))
-            self._store_history(device_id, history._replace(job_count=count))
+            self._store_history(device_id, merged := history._replace(job_count=count))
+            if count > history.job_count:
+                self.on_change(device_id, merged)
 
     def find_history(self, device_id: str) -> FailureHistory | None:
         return self._histories.get(hash(device_id))
