@@ -305,6 +305,7 @@ components:
         validation_trial: {type: integer, format: int64, minimum: 0}
         candidate_version: {$ref: "#/components/schemas/Version"}
         candidate_digest: {$ref: "#/components/schemas/Digest"}
+        accepts_served_nan: {type: boolean, default: false}
         candidate_compact_encoding: {$ref: "#/components/schemas/Encoding"}
         candidate_compact_digest: {$ref: "#/components/schemas/Digest"}
         candidate_compact_length: {type: integer, minimum: 2}

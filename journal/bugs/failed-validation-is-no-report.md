@@ -13,3 +13,5 @@
 **Cost.** A device that cannot run the served model also scores the candidate.
 
 **Test.** `test_failed_validation_names_its_model_and_the_cycle_continues`.
+
+**Regression.** Another tester (a model) found that a stage of format 4 takes the runner's new NaN for the stable model as the largest gain. With nodes of 0.4.0, 8 such devices among 30 got a release promoted that was 50% worse. A request for validation now has `accepts_served_nan` from format 5 on, 26 more bytes, and without it the runner sends no such report. Omitting those reports always would make random failures look like the candidate's. `test_failure_of_the_served_model_is_no_report_before_format_5` shows it.

@@ -147,7 +147,7 @@ async def test_failed_validation_names_its_model_and_the_cycle_continues(
         return 1.0, 16
 
     installations = Installations()
-    responses = format_offer(5, 1, **VALIDATION_FIELDS), format_download(1)
+    responses = format_offer(5, 1, **VALIDATION_FIELDS, accepts_served_nan=True), format_download(1)
     headers = await run_script(
         *responses,
         format_response(200, CANDIDATE),
@@ -160,6 +160,18 @@ async def test_failed_validation_names_its_model_and_the_cycle_continues(
     losses = [report.headers[f"fedpace-{name}-loss"] for name in ("served", "candidate")]
     assert losses == (["nan", "1.0"] if failing_value == 1 else ["1.0", "nan"])
     assert installations.versions == [5]
+
+
+async def test_failure_of_the_served_model_is_no_report_before_format_5(run_script, nodes):
+    def validate(tensors):
+        if tensors["mean"][0] == 1:
+            raise JobFailedError("inference")
+        return 1.0, 16
+
+    responses = format_offer(5, 1, **VALIDATION_FIELDS), format_download(1)
+    headers = await run_script(*responses, format_response(200, CANDIDATE), validate=validate)
+    assert not [item for item in nodes.requests if "/validations/" in item.head]
+    assert headers[-1]["failure"] == "inference"
 
 
 async def test_failed_installation_is_repeated_without_a_download(run_script):

@@ -282,7 +282,8 @@ class _Runner:
         if any(isinstance(outcome, JobFailedError) for outcome in outcomes):
             sample_count = max(sample_count, candidate_count)
             served_metrics = candidate_metrics = NO_METRICS
-        if not sample_count:
+        has_served_failed = isinstance(outcomes[0], JobFailedError)
+        if not sample_count or (has_served_failed and not check_in.accepts_served_nan):
             return
         try:
             self._summary.validation_count += await self._client.report_validation(

@@ -276,6 +276,7 @@ def build_check_in(
         candidate = trial.candidate
         fields |= {"validation_trial": trial.number, "candidate_version": candidate.version}
         fields["candidate_digest"] = candidate.weights.digest.hex()
+        fields["accepts_served_nan"] = metadata.format_version >= 5
         fields |= _describe_compact_form(metadata, candidate.weights, features, "candidate_")
     if features and not wait_seconds:
         terms = get_job_terms(state, features)

@@ -140,6 +140,8 @@ class CheckIn(msgspec.Struct, frozen=True, omit_defaults=True):
     validation_trial: int | None = None
     candidate_version: int | None = None
     candidate_digest: str | None = None
+    # From format 5 on. Before it, a stage takes a non-finite served loss for the largest gain.
+    accepts_served_nan: bool = False
     # Both features: a shorter form of the candidate's inference weights.
     candidate_compact_encoding: EncodingName | None = None
     candidate_compact_digest: str | None = None
