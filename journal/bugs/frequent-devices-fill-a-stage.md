@@ -12,8 +12,10 @@
 
 **Second fix.** Another tester (a model) showed that a sample that started late, after a pause or a change of the plan or the labels, was still decided by the first check-ins. A stage's time now counts from its first request, without pauses. The further requests also exceeded a low `max_reports_per_hour`, and now wait for that budget.
 
+**Third fix.** A further tester (a model) showed that the gate could spend a low budget first, so that frequent devices promoted a release that was 15% worse in three of three runs. The stage now waits only for the cost of its own requests, and the gate for both. One unanswered request also kept the sample's start when labels added 600 devices, and no longer does.
+
 **Cost.** A sample of k among n devices takes about k (1 + ln(n / k)) validations: 109 instead of 32 among 540. An insignificant rise on the largest sample aborts at the stage's end, and no longer at once.
 
 **Limits.** Downtime counts toward the stage's time. A stage that is shorter than twice the rare devices' interval, or has too low a budget, still favours the frequent ones. Significant harm to the frequent devices aborts at once, although the others may gain more.
 
-**Tests.** `test_frequent_devices_do_not_fill_the_sample`, `test_sample_that_starts_late_gets_a_whole_stage` and `test_displacing_requests_stay_within_the_budget`. Earlier tests of a promotion now count the sample's reports instead of the requests.
+**Tests.** `test_frequent_devices_do_not_fill_the_sample`, `test_sample_that_starts_late_gets_a_whole_stage`, and the three tests before it. Earlier tests of a promotion now count the sample's reports instead of the requests.

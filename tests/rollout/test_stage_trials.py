@@ -318,6 +318,23 @@ def test_displacing_requests_stay_within_the_budget():
     assert len(collect_reports(coordinator, lambda _: 0.9, NORTH)) == 32
 
 
+def test_gate_that_has_spent_the_budget_does_not_stop_displacing_requests():
+    coordinator = start_release()
+    coordinator.state.gate.budget_time_seconds = coordinator.get_time() + STAGE_SECONDS
+    assert len(collect_reports(coordinator, lambda _: 0.9, NORTH)) > 64
+
+
+def test_unanswered_request_does_not_start_the_sample_of_devices_that_join_later():
+    coordinator, now_seconds = start_release(), 10.0
+    coordinator.get_time = lambda: now_seconds
+    assert next(request_validations(coordinator, NORTH))
+    store_labels(coordinator, dict.fromkeys(SOUTH, ("region=north",)))
+    now_seconds = 5010.0
+    collect_reports(coordinator, lambda _: 0.9)
+    assert apply_due_record(coordinator, STAGE_SECONDS - 1) is None
+    assert apply_due_record(coordinator, STAGE_SECONDS) == "promote"
+
+
 @pytest.mark.parametrize("change", ["plan", "labels", "pause"])
 def test_sample_that_starts_late_gets_a_whole_stage(change):
     coordinator, now_seconds = start_release(), 10.0

@@ -140,7 +140,11 @@ def apply_request(state: LedgerState, record: StageRequestRecord) -> bool:
             trial.start_seconds = record.time_seconds
         if trial.sampling_start_seconds is None:
             trial.sampling_start_seconds = record.time_seconds
-        budget.charge_report(metadata.serving, metadata.settings.validation, record.time_seconds)
+        settings, now_seconds = metadata.settings.validation, record.time_seconds
+        budget.charge_report(metadata.serving, settings, now_seconds)
+        trial.budget_time_seconds = budget.add_report_cost(
+            trial.budget_time_seconds, settings, now_seconds
+        )
         _review_trial(metadata, trial)
     return True
 
@@ -204,7 +208,7 @@ def _lacks_reports(trial: StageTrial) -> bool:
 def _follow_selection(state: LedgerState, release: Release, device_count: int) -> None:
     """Reports represent neither devices that have joined the stage since, nor those that left."""
     trial = release.trial
-    if trial.losses and device_count > _GROWTH_RATIO * trial.sampled_count:
+    if (trial.losses or trial.request_times) and device_count > _GROWTH_RATIO * trial.sampled_count:
         trial = release.trial = create_trial(state.metadata, trial.stage)
     for device_id in [*trial.request_times, *trial.losses]:
         if not _is_in_stage(state, trial, device_id):
@@ -212,7 +216,8 @@ def _follow_selection(state: LedgerState, release: Release, device_count: int) -
             trial.losses.pop(device_id, None)
     if not (trial.losses or trial.request_times):
         trial.sampling_start_seconds = trial.pause_start_seconds = None
-    trial.sampled_count = min(trial.sampled_count, device_count) if trial.losses else device_count
+        trial.sampled_count = device_count
+    trial.sampled_count = min(trial.sampled_count, device_count)
     _update_estimate(state.metadata, trial)
 
 
@@ -235,7 +240,7 @@ def _is_needed(state: LedgerState, record: StageRequestRecord) -> bool:
     times, open_count = trial.request_times, trial.required_count - trial.count_reports()
     oldest_seconds = record.time_seconds - state.settings.validation.report_timeout_seconds
     if state.format_version >= 5:
-        is_affordable = record.time_seconds >= state.metadata.serving.budget_time_seconds
+        is_affordable = record.time_seconds >= trial.budget_time_seconds
         max_rank = trial.estimate.max_rank if trial.estimate and is_affordable else 0
         if open_count <= 0 and stage_review.compute_rank(trial, record.device_id) < max_rank:
             open_count = trial.required_count  # Its report would displace one from the sample.

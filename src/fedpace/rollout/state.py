@@ -97,6 +97,8 @@ class StageTrial(msgspec.Struct, forbid_unknown_fields=True):
     # Of the sample's first request, plus the durations of the pauses since.
     sampling_start_seconds: float | None = None
     pause_start_seconds: float | None = None
+    # When the budget has paid for this trial alone. The gate waits for it, and not the reverse.
+    budget_time_seconds: float = -1e18
 
     def has_report(self, device_id: str) -> bool:
         return device_id in self.losses or device_id in self.changes

@@ -57,9 +57,16 @@ def charge_validation(gate: ServingGate, settings: ValidationSettings, now_secon
 
 
 def charge_report(gate: ServingGate, settings: ValidationSettings, now_seconds: float) -> None:
-    """Charge one request to `max_reports_per_hour`. Unused ones accumulate for an hour."""
-    paid_seconds = max(now_seconds - _HOUR_SECONDS, gate.budget_time_seconds)
-    gate.budget_time_seconds = paid_seconds + _HOUR_SECONDS / settings.max_reports_per_hour
+    gate.budget_time_seconds = add_report_cost(gate.budget_time_seconds, settings, now_seconds)
+
+
+def add_report_cost(paid_seconds: float, settings: ValidationSettings, now_seconds: float) -> float:
+    """Return when `max_reports_per_hour` has paid for one more request.
+
+    Unused ones accumulate for an hour.
+    """
+    paid_seconds = max(now_seconds - _HOUR_SECONDS, paid_seconds)
+    return paid_seconds + _HOUR_SECONDS / settings.max_reports_per_hour
 
 
 def rescale_validation_debt(gate: ServingGate, ratio: float, now_seconds: float) -> None:
