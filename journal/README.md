@@ -119,7 +119,7 @@ Each file records one design decision: the problem, every option with its number
 - [When only some devices validate](few-validators.md)
 - [The scenario `sites.sequence`](site-sequence.md)
 - [Promises that release 0.4.0 had narrowed](restored-promises.md)
-- [What the fixes of release 0.5.0 cost in throughput](cost-of-fixes-0.5.0.md)
+- [What the fixes of release 0.5.0 cost](cost-of-fixes-0.5.0.md)
 - [A window of transfers on full links](transfer-window.md)
 - [Measurements on capped links](capped-links.md)
 - [Background transfers on full links](background-transfers.md)

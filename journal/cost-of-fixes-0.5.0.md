@@ -1,4 +1,4 @@
-# What the fixes of release 0.5.0 cost in throughput
+# What the fixes of release 0.5.0 cost
 
 **Question.** The fixes add work to check-ins, connections, records and steps. Does the rate of cycles fall?
 
@@ -71,3 +71,59 @@ After `load --rate 400 --duration 20` as a warm-up, the third node was killed, a
 Without loss the releases do not differ. **With loss the new code was slower in every pair.** Steal time may explain the second pair, but hardly the others. The cause was not examined.
 
 All runs carried 398 to 403 cycles/s, and every acknowledged update had a final receipt as applied. In ten runs the ledger's count equalled the acknowledgements, and the last versions replayed. In the other two (438 and 184 ms with loss), the script replaced the installation before the replay had ended.
+
+## Simulations
+
+Both releases ran on one idle machine, because another processor gives other curves. That is why 0.4.0's figures here can differ from its published ones, which also came from development builds. Nothing was tuned on these runs.
+
+### Speed-up over FedBuff
+
+The first six tasks are `python -m benchmarks.policy scale_unseen --seed-count 2`, and the others are the four with weakly tuned baselines. Each cell has seeds 1 and 2. A peak is the served loss over its earlier minimum.
+
+| Task | Devices report | 0.4.0 | 0cce32a2 | Peak, 0.4.0 | Peak, 0cce32a2 |
+|---|---|---|---|---|---|
+| `theft` | Validation | 2.50, 2.55 | 2.14, 2.00 | 1.02, 1.00 | 1.00, 1.00 |
+| `load_signature` | Validation | 2.14, 2.07 | 2.07, 2.26 | 1.00, 1.00 | 1.00, 1.00 |
+| `meter_anomaly`, with a regional outage | Losses | 3.16, 2.93 | 1.79, **0.89** | 1.01, 1.01 | 1.00, 1.01 |
+| `feeder_voltage` | Losses | 4.83, 3.58 | 3.31, 3.36 | **1.08**, 1.04 | **1.08, 1.05** |
+| `battery_survival` | Nothing | 1.71, 1.16 | 1.02, **0.80** | 1.00, 1.01 | 1.00, 1.00 |
+| `solar_quantiles` | Nothing | 3.75, 3.16 | 1.14, 1.48 | 1.00, 1.00 | 1.00, 1.00 |
+| **Geometric mean** | | **2.63** | **1.68** | | |
+| Without `feeder_voltage` and `solar_quantiles`, which led to fixes | | 2.18 | 1.50 | | |
+| All six, to the target of hour 3 | | 2.41 | 1.47 | | |
+| `appliance_disaggregation` | Validation | 10.00, 13.33 | 8.42, 11.43 | 1.00, 1.00 | 1.00, 1.00 |
+| `bearing_fault` | Nothing | 4.52, 4.48 | 4.00, 4.67 | 1.03, **1.08** | **1.07, 1.08** |
+| `keyword_spotting` | Validation | 2.09, 1.60 | 2.09, 1.71 | 1.03, 1.01 | 1.01, 1.02 |
+| `load_autoencoder` | Losses | 3.43, 3.22 | 3.24, 2.98 | 1.00, 1.00 | 1.00, 1.00 |
+| **Geometric mean** | | **4.21** | **3.97** | | |
+
+**The four tasks hid most of the cost.** The fixes were priced on them, where they cost 6%; on the six they cost 36%. On another machine, the four gave 3.72 with 209b77d1, and `theft` 2.35 with seed 1. Which fix costs what was not examined, so that the six stay unseen.
+
+### The gate
+
+| | 0.4.0 | 0cce32a2 |
+|---|---|---|
+| `benchmarks.validation faults --hours 5`: highest peak of 40 runs without a fault | 1.007 | 1.016 |
+| Of 40 with `wrong_decay` | 1.018 | **1.243**; the others under 1.04 |
+| Of 40 with `wrong_sign` | **1.341, 1.092**, 1.043 | 1.043 |
+| `benchmarks.outages --faults region,random --seeds 31,32 --device-count 200`: of 20 regional outages | 1.005 | 1.001 |
+| Of 20 random ones | **1.057** | 1.035 |
+| `benchmarks.validation delay --no-deadlines`: time to a loss over that without a gate, with validation; worst | 1.22; 2.6 | 1.29; 1.8 |
+| With probes and losses | 1.47; 3.2 | 1.43; 2.3 |
+| Minutes to the first served gain in each fleet, with validation | 36, 15, 12, 18 | 45, 21, 24, **102** |
+| With probes and losses | 66, 39, 57, 96 | 66, 42, 57, 102 |
+
+The rise of 24% was `dynamics-3` with seed 21, where a seventh of the devices report losses. Those of 0.4.0 were `hazard-3` without reports, and `experts-1` with a seventh.
+
+**The mean delays flatter the new code.** In `convolution-correlated`, its run without a gate had not improved by the first of three targets, so that target was omitted. It was 0.4.0's worst. Without it, 0.4.0's means are 1.14 and 1.37.
+
+### A meter's bytes per month
+
+These ran on one shared core with `python -m benchmarks.scheduling.month`. 0.4.0's are the [published runs](meter-bytes.md#the-budget), and were not repeated. The drift adds two hours on days 7, 14, 21 and 28; the days of 0.4.0's were not recorded.
+
+| Mean MB; busiest meter; final loss | 0.4.0 | 209b77d1 |
+|---|---|---|
+| 6,000 meters | 5.05; 9.6; 0.00185 | 5.68; 10.5; 0.00188 |
+| `seed=1` | 5.70; 11.4; 0.00181 | 5.03; 9.5; 0.00185 |
+| A weekly drift | 6.86; 11.8; 0.00282 | 7.97; 14.1; 0.00243 |
+| `--device-count 18000` | 5.30; 10.4; 0.00177 | 5.33; 10.4; 0.00182 |
