@@ -14,8 +14,10 @@
 
 **Third fix.** A further tester (a model) showed that the gate could spend a low budget first, so that frequent devices promoted a release that was 15% worse in three of three runs. The stage now waits only for the cost of its own requests, and the gate for both. One unanswered request also kept the sample's start when labels added 600 devices, and no longer does.
 
+**Fourth fix.** The tester of the release (a model) showed that a budget of 50 an hour or less still promoted that release, also if it was raised during the stage. A stage's time now counts from the end of its last debt. The four cases were then still undecided when their scripts ended. A low budget can thus hold a stage for days, and raising it does not shorten the debt that the stage already has.
+
 **Cost.** A sample of k among n devices takes about k (1 + ln(n / k)) validations: 109 instead of 32 among 540. An insignificant rise on the largest sample aborts at the stage's end, and no longer at once.
 
-**Limits.** Downtime counts toward the stage's time. A stage that is shorter than twice the rare devices' interval, or has too low a budget, still favours the frequent ones. Significant harm to the frequent devices aborts at once, although the others may gain more.
+**Limits.** Downtime counts toward the stage's time. A stage that is shorter than twice the rare devices' interval still favours the frequent ones. Significant harm to the frequent devices aborts at once, although the others may gain more.
 
-**Tests.** `test_frequent_devices_do_not_fill_the_sample`, `test_sample_that_starts_late_gets_a_whole_stage`, and the three tests before it. Earlier tests of a promotion now count the sample's reports instead of the requests.
+**Tests.** `test_frequent_devices_do_not_fill_the_sample`, `test_sample_that_starts_late_gets_a_whole_stage`, and the four tests before it. Earlier tests of a promotion now count the sample's reports instead of the requests.

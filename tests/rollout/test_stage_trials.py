@@ -318,6 +318,17 @@ def test_displacing_requests_stay_within_the_budget():
     assert len(collect_reports(coordinator, lambda _: 0.9, NORTH)) == 32
 
 
+@pytest.mark.parametrize("is_raised", [False, True])
+def test_stage_does_not_end_while_its_budget_stops_the_sample(is_raised):
+    coordinator = start_release("validation.max_reports_per_hour=16")
+    coordinator.get_time = lambda: 10.0
+    assert len(collect_reports(coordinator, lambda _: 0.9, NORTH)) == 32
+    if is_raised:
+        change_settings(coordinator, "validation.max_reports_per_hour=3000")
+    assert apply_due_record(coordinator, 3600 + STAGE_SECONDS - 1) is None
+    assert apply_due_record(coordinator, 3600 + STAGE_SECONDS) == "promote"
+
+
 def test_gate_that_has_spent_the_budget_does_not_stop_displacing_requests():
     coordinator = start_release()
     coordinator.state.gate.budget_time_seconds = coordinator.get_time() + STAGE_SECONDS

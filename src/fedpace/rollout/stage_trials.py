@@ -145,6 +145,8 @@ def apply_request(state: LedgerState, record: StageRequestRecord) -> bool:
         trial.budget_time_seconds = budget.add_report_cost(
             trial.budget_time_seconds, settings, now_seconds
         )
+        if trial.budget_time_seconds > now_seconds:  # Until then, the sample skips devices.
+            trial.sampling_start_seconds = trial.budget_time_seconds
         _review_trial(metadata, trial)
     return True
 

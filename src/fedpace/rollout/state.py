@@ -94,7 +94,7 @@ class StageTrial(msgspec.Struct, forbid_unknown_fields=True):
     is_final: bool = False  # It is worse, whatever further reports say.
     device_count: int = 0  # A lower bound on the stage's known devices.
     sampled_count: int = 0  # The same, without those that labels or settings added after a report.
-    # Of the sample's first request, plus the durations of the pauses since.
+    # Of the sample's first request or the end of its last debt, plus the pauses since.
     sampling_start_seconds: float | None = None
     pause_start_seconds: float | None = None
     # When the budget has paid for this trial alone. The gate waits for it, and not the reverse.
