@@ -17,7 +17,7 @@ from tests.server.test_wrong_clock import start_with_clock_ahead
 from tests.support.installations import create_test_installation, run_fedpace
 from tests.support.traffic import call_admin, open_device, run_json, upload_and_resolve
 
-RELEASES = ["0.1.0", "0.2.0", "0.3.0", "0.4.0"]
+RELEASES = ["0.1.0", "0.2.0", "0.3.0", "0.4.0", "0.5.0"]
 
 
 def install_data(data_directory, installation):
