@@ -42,7 +42,18 @@ The same method with `make benchmark-throughput`, which measures Flower 1.42 on 
 | Of which in the ledger process | 0.16, 0.16, 0.23, 0.16 | 0.19, 0.21, 0.20, 0.21 |
 | Seconds that the cores waited for the host | 0.2, 0.4, 13.3, 0.5 | 0.8, 3.2, 0.5, 1.3 |
 
-**The median is 11% lower.** It lies within 0.4.0's range only because of that release's run on a busy host.
+**The median is 11% lower.** It lies within 0.4.0's range only because of that release's run on a busy host. A second series, with the release's code, had a busier host:
+
+| One value per run | 0.4.0 | e3f946a0 |
+|---|---|---|
+| Cycles/s | 3,782, 3,080, 3,172, 3,784 | 3,455, 2,989, 3,709, 2,770 |
+| Flower | 716, 534, 709, 540 | 627, 615, 660, 600 |
+| Median over Flower's median | 5.6 | 5.2 |
+| CPU-ms per cycle | 2.09, 2.47, 2.46, 2.09 | 2.28, 2.62, 2.13, 2.74 |
+| Of which in the ledger process | 0.15, 0.20, 0.19, 0.15 | 0.18, 0.23, 0.17, 0.24 |
+| Seconds that the cores waited for the host | 0.2, 20.5, 3.6, 0.5 | 0.2, 12.3, 0.1, 14.5 |
+
+Its median is 7% lower, and the runs that waited under a second are 2 and 9% lower. The cause was not examined.
 
 ## On three machines
 
@@ -51,7 +62,7 @@ On one machine the nodes share their cores with the load, and have no links to f
 1. How long do 15,000 uploads at once take when etcd's leader is killed, with the load generator and with the Python client? This needs three nodes of eight cores, and six such load machines, because [fewer were saturated](separate-machines-0.4.0.md#the-outage-and-its-burst).
 2. What is the p99 of an upload at 400 cycles/s with one of three nodes down, without and with packet loss? This needs three nodes of four cores and a load machine.
 
-Both releases alternate on the same machines, three times each, and each run has a new installation.
+Both releases alternate on the same machines, at least three times each, and each run has a new installation.
 
 The new code is 209b77d1, and each release had its own load generator and client. The machines are AMD EPYC virtual machines whose traffic passes tunnels that use their cores. Their speeds vary between runs, and by up to a factor of 2 between machines. Steal time is the share of the cores that the host withheld, on the worse of the two surviving nodes.
 
@@ -71,6 +82,34 @@ After `load --rate 400 --duration 20` as a warm-up, the third node was killed, a
 Without loss the releases do not differ. **With loss the new code was slower in every pair.** Steal time may explain the second pair, but hardly the others. The cause was not examined.
 
 All runs carried 398 to 403 cycles/s, and every acknowledged update had a final receipt as applied. In ten runs the ledger's count equalled the acknowledgements, and the last versions replayed. In the other two (438 and 184 ms with loss), the script replaced the installation before the replay had ended.
+
+### The burst
+
+`load-burst --devices 15000` ran with seven processes on each load machine, and etcd's leader was killed after 1 s. 0.4.0 ran first in the first four pairs. After those, one node was replaced, because its host had begun to withhold most of its cores. An asterisk marks a run whose killed leader was also the publisher.
+
+| One value per run | 0.4.0 | 209b77d1 |
+|---|---|---|
+| **p99, s** | 8.2\*, 8.8\*, 6.8, 28.9\*, 6.1, 6.6\* | 11.2\*, **26.7**\*, 7.4, 22.3, 6.9\*, 6.4 |
+| p50 | 5.6, 5.9, 4.3, 20.0, 3.9, 4.0 | 7.1, 4.2, 4.5, 14.0, 4.4, 4.1 |
+| Slowest | 8.3, 11.3, 7.1, 29.8, 6.4, 6.8 | 14.0, 31.3, 7.5, 25.1, 13.0, 6.6 |
+| Steal, % | 5, 16, 5, 61, 8, 3 | 21, 7, 10, 60, 11, 4 |
+
+Steal time does not explain the run of 26.7 s. In it, the new publisher's writes of its own copy got no answer for about 10 s, so with one node dead no second copy could be stored. Whether the machine's disk stalled or the node did is unknown. It did not recur in the two pairs that were added for that reason.
+
+All 15,000 uploads of every run had a final receipt as applied. Ten runs were replayed whole. In the two slowest, the script replaced the installation before the replay had ended.
+
+`benchmarks.remote_outage` with its defaults sent the burst from the Python client, and the leader was killed after 2 s. The new code ran first in each pair. An earlier run of 0.4.0 on the slow node was stopped without a result.
+
+| One value per run | 0.4.0 | 209b77d1 |
+|---|---|---|
+| **p99, s** | 10.8, 8.0\*, 10.0 | **19.0\*, 13.9, 11.8** |
+| p50 | 7.7, 6.2, 5.9 | 8.1, 6.3, 5.9 |
+| p90 | 10.1, 7.6, 8.1 | 11.1, 8.5, 7.7 |
+| Slowest | 11.7, 11.1, 11.7 | **30.9, 25.6, 22.1** |
+| Steal, % | 10, 3, 2 | 6, 5, 3 |
+| The served loss over its earlier minimum | 1.000, **1.255**, 1.000 | 1.003, 1.001, 1.007 |
+
+**The last few percent of the uploads take longer in every pair.** The cause was not examined. 0.4.0 failed the benchmark's check once, by serving a worse model at the start of the outage. Each of the 129,000 to 133,000 acknowledged updates of a run had one outcome in the export, the ledger's count agreed, and the last 22 to 97 versions replayed.
 
 ## Simulations
 
@@ -97,7 +136,7 @@ The first six tasks are `python -m benchmarks.policy scale_unseen --seed-count 2
 | `load_autoencoder` | Losses | 3.43, 3.22 | 3.24, 2.98 | 1.00, 1.00 | 1.00, 1.00 |
 | **Geometric mean** | | **4.21** | **3.97** | | |
 
-**The four tasks hid most of the cost.** The fixes were priced on them, where they cost 6%; on the six they cost 36%. On another machine, the four gave 3.72 with 209b77d1, and `theft` 2.35 with seed 1. Which fix costs what was not examined, so that the six stay unseen.
+**The four tasks hid most of the cost.** The fixes were priced on them, where they cost 6%; on the six they cost 36%. On another machine, the four gave 3.72 with 209b77d1, and `theft` 2.35 with seed 1. Which fix costs what was not examined, so that nothing is tuned on the six. Three of them also served to [measure outages](served-model-limits.md) and [stalls](withheld-model-limits.md) under other conditions.
 
 ### The gate
 
