@@ -218,8 +218,11 @@ def test_stage_needs_more_reports_as_a_young_fleet_becomes_known():
     coordinator.upload_updates(*((name, 1, 1.0) for name in SOUTH))
     coordinator.publish_version()
     assert apply_due_record(coordinator, 1e6) is None
-    collect_reports(coordinator, lambda _: 0.9)
-    assert coordinator.state.metadata.channels.release.trial.count_reports() == 32
+    request_count = len(collect_reports(coordinator, lambda _: 0.9))
+    trial = coordinator.state.metadata.channels.release.trial
+    assert trial.count_reports() == 32
+    # The stage has about 180 devices, and the count's standard deviation is under 6.
+    assert request_count < 32 * (1 + math.log(180 / 32)) + 2 * 6
 
 
 def test_pin_stops_every_automatic_step_and_status_names_the_harm():

@@ -109,7 +109,7 @@ def test_stage_tells_random_failures_from_a_surplus(served_failures, is_failed, 
 def test_failures_of_a_later_candidate_do_not_count_against_a_release():
     coordinator = start_release()
     coordinator.state.gate.failures[FailureKind.NON_FINITE_REPORT] = FailureHistory(ratio=100.0)
-    collect_reports(coordinator, lambda _: 0.5)
+    assert len(collect_reports(coordinator, lambda _: 0.5)) < 32 * (1 + math.log(len(NORTH) / 32))
     assert describe_release(coordinator).report_count == 32
     assert apply_due_record(coordinator, STAGE_SECONDS) == "promote"
 

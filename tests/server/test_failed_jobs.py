@@ -4,6 +4,7 @@ import itertools
 
 import pytest
 
+from fedpace.client.transport import Transport
 from fedpace.ledger.cap_budget import FailureHistory, compute_failure_delay, divide_cap
 from fedpace.ledger.check_in import compute_wait_seconds
 from fedpace.model.schema import ModelSchema, TensorSpec
@@ -11,8 +12,10 @@ from fedpace.policy.admission import JobAdmission
 from fedpace.protocol.messages import Feature
 from fedpace.server.failed_jobs import FailedJobs
 from tests.support.core import MemoryCoordinator
+from tests.support.expected_failures import convert_setup_errors, expect_failure
 from tests.support.raw_device import RawDevice, assert_refusal, create_payload, get_admin_json
 from tests.support.rollout import change_settings
+from tests.support.traffic import open_device
 from tests.support.waiting import wait_until
 
 CAP_BYTES, MONTH_SECONDS = 200_000, 31 * 86400
@@ -134,3 +137,24 @@ def test_ranges_of_a_released_client_count_towards_the_data_cap(start_cluster):
     usage = get_admin_json(connection, "status")["scheduling"]["monthly_bytes"]
     # Each request has at least 400 bytes of headers.
     assert usage["uploaded"]["maximum"] + usage["downloaded"]["maximum"] > 400 * len(responses)
+
+
+@pytest.mark.parametrize(
+    "lost_count", [0, expect_failure(1, reason="a failure report does not identify its job")]
+)
+def test_first_failed_job_is_free_after_a_lost_response(start_cluster, monkeypatch, lost_count):
+    run_with_retries = Transport.run_with_retries
+
+    async def repeat_request(*arguments, **options):
+        for _ in range(lost_count):
+            await run_with_retries(*arguments, **options)
+        return await run_with_retries(*arguments, **options)
+
+    with convert_setup_errors():
+        connection = start_cluster(settings=[CAP_SETTING, "policy.name=fedbuff"]).connection
+        with open_device(connection, "meter") as device:
+            assert device.check_in().action == "train"
+            device.report_failure("no_data")
+            monkeypatch.setattr(Transport, "run_with_retries", repeat_request)
+            action = device.check_in().action
+    assert action == "train"

@@ -7,6 +7,7 @@ from dataclasses import replace
 import pytest
 
 from fedpace.serving.budget import MAX_VALIDATION_COUNT
+from tests.support.expected_failures import convert_setup_errors, expect_failure
 from tests.support.validation import GateDriver, create_validators
 
 HOUR = 3600
@@ -74,6 +75,19 @@ def test_improving_slow_devices_delay_a_version_by_one_report_and_stop_a_regress
     driver.run_fleet(2 * HOUR, version_seconds=60)
     assert 58 <= driver.metadata.inference_version <= 60 + 2 * 9
     assert driver.gate.decisions[-1].group == "speed:slow"
+
+
+@pytest.mark.parametrize(
+    "validators",
+    [FLEET, expect_failure(FAST_AND_SLOW, reason="each trial awaits a report of each slow class")],
+)
+def test_improving_slow_devices_are_not_awaited(validators):
+    with convert_setup_errors():
+        driver = GateDriver(validators, lambda _, version: 0.9**version)
+        driver.check_in(validators[0])
+        driver.run_fleet(HOUR, version_seconds=60)
+        assert driver.metadata.inference_version > 0
+    assert driver.metadata.version - driver.metadata.inference_version <= 3
 
 
 def test_known_cohort_of_one_percent_withholds_a_candidate():

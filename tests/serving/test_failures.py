@@ -12,6 +12,7 @@ from fedpace.serving.failures import are_jobs_failing, record_tracked_job
 from fedpace.serving.state import ServingGate
 from tests.serving.test_probes import ProbedFleet
 from tests.support.core import MemoryCoordinator
+from tests.support.expected_failures import convert_setup_errors, expect_failure
 from tests.support.failing_fleet import FailingFleet
 from tests.support.raw_device import RawDevice, create_payload, get_admin_json
 from tests.support.validation import GateDriver, create_validators, replay_log
@@ -45,6 +46,17 @@ def test_probes_withhold_weights_that_fail_on_a_minority(outcome, harmed_share, 
     fleet = FailingFleet(outcome, harmed_share, **options)
     fleet.run_until(HOUR)
     assert fleet.read_checkpoint().inference.mean() > fleet.limit >= fleet.get_served_mean()
+
+
+@pytest.mark.parametrize(
+    "silent_share", [0.0, expect_failure(0.3, reason="other firmware omits as many losses")]
+)
+def test_first_trial_of_a_mixed_fleet_notices_omitted_losses(silent_share):
+    with convert_setup_errors():
+        fleet = FailingFleet("no_loss", 0.25, silent_share=silent_share, limit=0.02, seed=12)
+        fleet.run_until(900)
+        assert fleet.state.gate.decisions
+    assert fleet.get_served_mean() <= fleet.limit
 
 
 @pytest.mark.parametrize("outcome", OUTCOMES)

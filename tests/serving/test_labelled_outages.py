@@ -10,6 +10,7 @@ from fedpace.serving.hold import get_hold
 from tests.serving.test_outage_start import compute_peak_ratio, start_outage
 from tests.support.census_fleet import CensusFleet
 from tests.support.core import MemoryCoordinator
+from tests.support.expected_failures import convert_setup_errors, expect_failure
 from tests.support.rollout import change_settings, prepare_label_records
 from tests.support.validation import GateDriver, create_validators
 
@@ -86,6 +87,21 @@ def test_departure_of_one_of_50_labels_shows(is_offline, is_batched):
         record_contacts(coordinator, {names[i]: start_seconds + phases[i] for i in online})
     assert list_departed_labels(coordinator.state) == ["label:region=0"] * is_offline
     assert has_group_departed(coordinator.state) or not is_offline
+
+
+@pytest.mark.parametrize("device_count", [12, expect_failure(11, reason="a label needs 12 devices")])
+def test_departure_of_a_label_with_few_devices_shows(device_count):
+    """Devices make contact every 100 s, and the region misses the last two times."""
+    with convert_setup_errors():
+        coordinator, names = MemoryCoordinator(), [f"meter-{index}" for index in range(240)]
+        region = names[::20][:device_count]
+        store_labels(coordinator, dict.fromkeys(region, ("region=north",)))
+        for cycle in range(4):
+            seconds = coordinator.state.time_seconds - 100 * (4 - cycle)
+            times = {name: seconds + 100 * index / 240 for index, name in enumerate(names)}
+            online = [name for name in names if cycle < 2 or name not in region]
+            record_contacts(coordinator, {name: times[name] for name in online})
+    assert list_departed_labels(coordinator.state) == ["label:region=north"]
 
 
 def test_consecutive_outages_of_small_labels_hold_for_two_hours_and_then_rarely():

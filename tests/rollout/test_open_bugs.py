@@ -1,0 +1,116 @@
+"""Wrong verdicts on releases. Each test's passing case omits the trigger."""
+
+import math
+import random
+
+import pytest
+
+from fedpace.ledger import records
+from fedpace.protocol.messages import Feature
+from fedpace.serving.check_ins import should_ask_device
+from tests.rollout.test_stage_trials import PILOTS, collect_uneven_reports, start_pilot_release
+from tests.support.detection import DetectorDriver
+from tests.support.expected_failures import convert_setup_errors, expect_failure
+from tests.support.rollout import change_settings, store_labels
+from tests.support.stages import (
+    SOUTH,
+    STAGE_SECONDS,
+    apply_due_record,
+    build_report,
+    collect_losses,
+    collect_reports,
+)
+from tests.support.validation import GateDriver, Validator, create_validators
+
+
+@pytest.mark.parametrize(
+    "period_ratio", [1, expect_failure(72, reason="the first reports can abort a release")]
+)
+def test_harm_to_frequent_devices_does_not_abort_a_gain_of_the_mean(period_ratio):
+    """The two halves' losses change by +30% and -60%."""
+    with convert_setup_errors():
+        coordinator = start_pilot_release(PILOTS[:1])
+        collect_uneven_reports(
+            coordinator, SOUTH[:400], period_ratio, lambda is_frequent: 1.3 if is_frequent else 0.4
+        )
+        action = apply_due_record(coordinator, STAGE_SECONDS)
+        assert action is not None
+    assert action == "promote"
+
+
+@pytest.mark.parametrize(
+    "downtime_seconds",
+    [0.0, expect_failure(STAGE_SECONDS, reason="downtime counts toward a stage's time")],
+)
+def test_frequent_devices_do_not_decide_a_stage_after_downtime(downtime_seconds):
+    """The two halves' losses change by -30% and +60%. The second half checks in later."""
+    with convert_setup_errors():
+        coordinator = start_pilot_release(PILOTS[:1])
+        collect_reports(coordinator, lambda _: 0.7, SOUTH[1::2])
+        coordinator.get_time = lambda: len(coordinator.log) + downtime_seconds
+        now_seconds = coordinator.get_time()
+        reading = records.ClockRecord(now_seconds, now_seconds, follows_downtime=True)
+        assert coordinator.apply_record(reading)
+        if (action := apply_due_record(coordinator)) is None:
+            collect_reports(coordinator, lambda _: 1.6, SOUTH[::2])
+            action = apply_due_record(coordinator, STAGE_SECONDS)
+        assert action is not None
+    assert action == "abort"
+
+
+@pytest.mark.parametrize(
+    "has_started", [False, expect_failure(True, reason="a stage checks no detection metric")]
+)
+def test_version_below_a_new_bound_does_not_become_stable(has_started):
+    with convert_setup_errors():
+        driver = DetectorDriver()
+        coordinator = driver.coordinator
+        store_labels(coordinator, {"canary": ("region=north",)})
+        change_settings(coordinator, "rollout.stages=['region=north']")
+        assert driver.decide_version().reason == "accepted"  # Its recall is 0.5.
+        if has_started:
+            assert apply_due_record(coordinator) == "promote"
+        change_settings(coordinator, "detection.minimum.recall=0.9")
+        coordinator.get_time = lambda: driver.now_seconds
+        for _ in range(2):
+            collect_reports(coordinator, lambda _: 0.5, [v.device_id for v in driver.validators])
+            apply_due_record(coordinator, 10**6)
+    assert driver.metadata.inference.digest != driver.metadata.versions[1].inference.digest
+
+
+@pytest.mark.parametrize(
+    "has_silent_device", [False, expect_failure(True, reason="they wait for the silent one's retry")]
+)
+def test_new_validators_in_the_canary_withhold_every_later_version(has_silent_device):
+    """Each version is worse. One canary device has announced validation, and never reports."""
+    validators, silent = create_validators(8, "lab"), Validator("silent")
+    promoted_versions = []
+
+    def check_in(device):
+        if (trial := driver.check_in(device)) and device != silent:
+            losses = driver.compute_losses(device, trial)
+            driver.apply_record(build_report(coordinator, device.device_id, trial.number, losses))
+
+    def run_steps(step_count, devices):
+        for _ in range(step_count):
+            driver.now_seconds += 250
+            driver.publish_version()
+            if apply_due_record(coordinator) == "promote" and not driver.metadata.channels.release:
+                promoted_versions.append(driver.metadata.inference_version)
+            for device in devices:
+                arguments = device.device_id, "", {Feature.VALIDATION}, driver.now_seconds
+                if should_ask_device(coordinator.state, *arguments):
+                    check_in(device)
+
+    with convert_setup_errors():
+        driver = GateDriver([], lambda _, version: 1.0 + version, maximum_interval_seconds=2000)
+        coordinator, silent_devices = driver.coordinator, [silent] * has_silent_device
+        coordinator.get_time = lambda: driver.now_seconds
+        store_labels(coordinator, {item.device_id: ("ring=lab",) for item in [*validators, silent]})
+        plan = "rollout.stages=['ring=lab']", "rollout.stage_seconds=1000", "rollout.report_count=0"
+        change_settings(coordinator, *plan)
+        run_steps(60, silent_devices)
+        last_version = driver.metadata.version + 1
+        run_steps(60, silent_devices + validators)
+        assert driver.gate.has_reports
+    assert not [item for item in promoted_versions if item > last_version]
