@@ -8,10 +8,11 @@ import pytest
 from fedpace.ledger import records
 from fedpace.protocol.messages import Feature
 from fedpace.serving.check_ins import should_ask_device
+from fedpace.serving.state import FailureHistory, FailureKind
 from tests.rollout.test_stage_trials import PILOTS, collect_uneven_reports, start_pilot_release
 from tests.support.detection import DetectorDriver
 from tests.support.expected_failures import convert_setup_errors, expect_failure
-from tests.support.rollout import change_settings, store_labels
+from tests.support.rollout import change_channels, change_settings, store_labels
 from tests.support.stages import (
     SOUTH,
     STAGE_SECONDS,
@@ -19,6 +20,7 @@ from tests.support.stages import (
     build_report,
     collect_losses,
     collect_reports,
+    create_fleet,
 )
 from tests.support.validation import GateDriver, Validator, create_validators
 
@@ -79,7 +81,8 @@ def test_version_below_a_new_bound_does_not_become_stable(has_started):
 
 
 @pytest.mark.parametrize(
-    "has_silent_device", [False, expect_failure(True, reason="they wait for the silent one's retry")]
+    "has_silent_device",
+    [False, expect_failure(True, reason="they wait for the silent one's retry")],
 )
 def test_new_validators_in_the_canary_withhold_every_later_version(has_silent_device):
     """Each version is worse. One canary device has announced validation, and never reports."""
@@ -114,3 +117,44 @@ def test_new_validators_in_the_canary_withhold_every_later_version(has_silent_de
         run_steps(60, silent_devices + validators)
         assert driver.gate.has_reports
     assert not [item for item in promoted_versions if item > last_version]
+
+
+@pytest.mark.parametrize("served_count", [0, 1024])
+@pytest.mark.parametrize(
+    "failure_share", [0.0, expect_failure(0.03, reason="they can look like a surplus")]
+)
+def test_random_non_finite_losses_abort_no_better_release(failure_share, served_count):
+    """The gate's earlier trials have `served_count` reports. With 1024, 1 of 100 seeds fails."""
+    generator = random.Random(97)
+
+    def draw_losses(_):
+        scale = generator.uniform(1, 2)
+        return [
+            math.nan
+            if generator.random() < failure_share
+            else scale * loss * generator.gauss(1, 0.02)
+            for loss in (1.0, 0.9)
+        ]
+
+    with convert_setup_errors():
+        coordinator = create_fleet("rollout.stages=['region=north']")
+        change_channels(coordinator, "promote")
+        history = FailureHistory(served=(failure_share * served_count, served_count))
+        coordinator.state.gate.failures[FailureKind.NON_FINITE_REPORT] = history
+        collect_losses(coordinator, draw_losses, SOUTH[:600])
+        action = apply_due_record(coordinator, 10 * STAGE_SECONDS)
+        assert action is not None
+    assert action == "promote"
+
+
+@pytest.mark.parametrize(
+    "initial_budget", [3000, expect_failure(1, reason="the stage keeps its debt at the old rate")]
+)
+def test_raised_budget_ends_the_wait_of_a_stage(initial_budget):
+    with convert_setup_errors():
+        coordinator = create_fleet(f"validation.max_reports_per_hour={initial_budget}")
+        change_channels(coordinator, "promote")
+        assert len(collect_reports(coordinator, lambda _: 0.9)) >= 32
+        change_settings(coordinator, "validation.max_reports_per_hour=3000")
+        action = apply_due_record(coordinator, 10 * STAGE_SECONDS)
+    assert action == "promote"

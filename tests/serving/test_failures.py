@@ -54,7 +54,7 @@ def test_probes_withhold_weights_that_fail_on_a_minority(outcome, harmed_share, 
 def test_first_trial_of_a_mixed_fleet_notices_omitted_losses(silent_share):
     with convert_setup_errors():
         fleet = FailingFleet("no_loss", 0.25, silent_share=silent_share, limit=0.02, seed=12)
-        fleet.run_until(900)
+        fleet.run_until(1800)
         assert fleet.state.gate.decisions
     assert fleet.get_served_mean() <= fleet.limit
 

@@ -89,7 +89,9 @@ def test_departure_of_one_of_50_labels_shows(is_offline, is_batched):
     assert has_group_departed(coordinator.state) or not is_offline
 
 
-@pytest.mark.parametrize("device_count", [12, expect_failure(11, reason="a label needs 12 devices")])
+@pytest.mark.parametrize(
+    "device_count", [12, expect_failure(11, reason="a label needs 12 devices")]
+)
 def test_departure_of_a_label_with_few_devices_shows(device_count):
     """Devices make contact every 100 s, and the region misses the last two times."""
     with convert_setup_errors():

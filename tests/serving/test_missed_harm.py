@@ -34,7 +34,9 @@ def test_cohort_with_a_late_check_in_withholds_a_candidate(delay_seconds):
     "cohort", ["rural", expect_failure("", reason="a sample can end without their reports")]
 )
 def test_harm_to_a_slow_tenth_of_the_fleet_withholds_a_candidate(cohort):
-    fleet = create_validators(450) + create_validators(50, "slow", cohort=cohort, latency_seconds=500)
+    fleet = create_validators(450) + create_validators(
+        50, "slow", cohort=cohort, latency_seconds=500
+    )
 
     def get_loss(validator, version):
         return (2.6 if validator.latency_seconds > 100 else 0.5) ** version
