@@ -206,3 +206,20 @@ Another developer (a model), who wrote none of these changes, reran the earlier 
 | That for a region with indistinct updates moved from seed 65 to 113 | Not weakened. Seed 65 peaks at 1.016, but the census reports an absence 32 minutes before the outage, so it shows nothing | Kept |
 | The heavy-tailed gain has 72 versions instead of 36 | Not weakened while it is an expected failure, since a miss at 72 is one at 36. The light tail keeps 36 | Kept |
 | The zero model's seed 0 | Its limit is unchanged. It had [passed by chance](bugs/minority-with-large-updates-is-withheld.md), and seed 4 is the only one of six that passes, so it shows little | Kept |
+
+## Existing tests that changed from `209b77d1` to `b34d6cc4`
+
+By a tester (a model) who wrote none of these changes, from reading the differences of 25 files. Another developer (a model) made the changes in the last column.
+
+| Change | Verdict | Now |
+|---|---|---|
+| `test_improving_slow_devices_...`: the served model may lag 18 versions instead of 3 | **Weakened.** It follows an intended wait, but no longer shows that slow validators do not set the pace. 18 versions are two of their reports, where the name said one | The limit of 3 is back, as an expected failure, and the name is corrected |
+| `test_next_stage_decides_from_its_own_devices`: an exact count of requests became a bound of k (1 + ln(n / k)) | **Weaker,** as the sample by rank requires. The sample's size stays exact, and an abort on 256 reports is asserted to wait for the stage's end | Kept |
+| `test_failures_of_a_later_candidate_...` and `test_stage_needs_more_reports_...`: 32 requests became a sample of 32 | **Slightly weaker:** nothing bounded the requests | Both have that bound. The second adds two standard deviations, since it makes 96 requests for an expected 87 |
+| `test_silent_device_is_asked_once_...` allows the promotion an hour later | A stage now starts at its first request. The count of requests is unchanged | Kept |
+| `test_publisher_promotes_and_aborts_...` checks that no canary is asked in its third release, instead of the first two | **Slightly weaker.** It avoids that a canary's announcement now gates later versions | Kept |
+| `test_stage_trials.py`: -40.9% instead of -39.6%, and another setup for late reports | As strict | Kept |
+| `test_slow_name_server.py`, `test_biased_slopes.py`, `test_failures.py` and `test_slow_class.py` | As strict. Each keeps its cases, and adds an expected failure | Kept |
+| The client's `test_failures.py`, `test_census.py` and `test_recovery.py` | Stricter: a check of the NaN report, and two expected failures that now pass | Kept |
+
+The other files changed only in helpers, or by additions. The tester also noted that `test_displacing_requests_stay_within_the_budget` checked no verdict on a sample that the budget had cut short. That was [a bug](bugs/frequent-devices-fill-a-stage.md), with its own tests now.

@@ -10,7 +10,9 @@
 
 **Rejected, by reasoning only.** Counting no silence during a release. Validators that have really left also stall the stage, and `validators_silent` would then never be raised.
 
-**Regression.** Another tester (a model) found that one canary device that announced validation and never reported then aborted six of six releases, because the gate retries such devices every 30 hours. A retry now voids no approval until a report arrives. So validators that first appear during a retry, and only in the canary, can miss one release.
+**Regression.** Another tester (a model) found that one canary device that announced validation and never reported then aborted six of six releases, because the gate retries such devices every 30 hours. A retry now voids no approval until a report arrives.
+
+**Still open.** Between two retries, no device is asked and none can announce itself. Validators that first appear then, in the canary, miss every version until the next retry, at most five times `maximum_interval_seconds` later, and the release that it finds. On the state machine, with an interval of 2,000 s and twelve starting times, they missed up to six releases of 1,000 s, and up to one or, with another order of check-ins, two of 6,000 s. They were always heard in the end. `test_new_validators_in_the_canary_withhold_every_later_version` is the expected failure.
 
 **Cost.** Validators that have left hold the gate until the release ends, and for half of the timeout after it. A canary's first announcement aborts a release whose stages need no reports, as that of any other device does.
 

@@ -24,4 +24,4 @@ A gaining cohort that has missed four trials of at least `report_timeout_seconds
 
 **Cost.** Twelve simulated fleets of 5,000 to 20,000 validators that no rule was chosen on (five unseen `scale` tasks, seed 201, three hours, with and without deadlines; four with a cohort of 10 or 25 devices). The time to the losses of the previous gate's minutes 30, 60 and 120 rose by 12% in the geometric mean, with ratios of 0.79 to 2.07. Final losses were 0.89 to 1.04 times the previous ones. Without the rule for slow classes, the six fleets without deadlines took 13% longer instead of 17%.
 
-**Tests.** `tests/serving/test_earlier_gains.py` and `test_cohort_that_has_gained_is_asked_about_the_next_version`. A test in `test_decisions.py` required that improving slow devices are not awaited. It now allows a lag of 18 versions instead of 3.
+**Tests.** `tests/serving/test_earlier_gains.py` and `test_cohort_that_has_gained_is_asked_about_the_next_version`. A test in `test_decisions.py` required that improving slow devices are not awaited. It now allows a lag of 18 versions instead of 3, and the old limit is an expected failure, at a lag of 13. `test_missed_harm.py` has two more, for the late cohort and the slow devices. A slow tenth of 500 validators, with 2.6 times its loss, was missed in 13 of 60 first trials, and a slow fifth in 1.

@@ -8,7 +8,7 @@
 
 **Fix.** The runner reports a NaN loss for a model that raises `inference`. It does so for the served model too, or random failures would count only against the candidate. If both fail, it reports nothing.
 
-**Limit.** Other firmware must send that NaN itself, as the protocol now says. The coordinator does not turn a failure into a report: it lacks the served loss, and firmware before 0.5.0 names no version.
+**Limit.** Other firmware must send that NaN itself, as the protocol now says. The coordinator does not turn a failure into a report: it lacks the served loss, and firmware before 0.5.0 names no version. `test_candidate_that_many_validators_cannot_run_is_withheld` is the expected failure.
 
 **Cost.** A device that cannot run the served model also scores the candidate.
 

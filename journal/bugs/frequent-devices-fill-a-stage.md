@@ -21,3 +21,5 @@
 **Limits.** Downtime counts toward the stage's time. A stage that is shorter than twice the rare devices' interval still favours the frequent ones. Significant harm to the frequent devices aborts at once, although the others may gain more.
 
 **Tests.** `test_frequent_devices_do_not_fill_the_sample`, `test_sample_that_starts_late_gets_a_whole_stage`, and the four tests before it. Earlier tests of a promotion now count the sample's reports instead of the requests.
+
+`tests/rollout/test_open_bugs.py` has expected failures for the downtime, the early abort and the raised budget.

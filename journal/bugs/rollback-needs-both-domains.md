@@ -15,7 +15,7 @@ The changelog also said that every command takes effect.
 
 **Fix.** The text is now "no attempt succeeded". A rollback or pin that cannot store its weights says so, and names `declare-lost`. `domain_unreachable` mentions the rollback. A reported action is refused at format 3, and waits for the second domain as a receipt does, so `token`, `enroll`, `fleet-key` and `model export` warn in both cases.
 
-**A bug of that fix.** The error first said "this attempt had no effect". Another independent tester (a model) paused the second domain instead of killing it. One attempt waited in that node's socket, and took effect 90 s later, as in 0.4.0. The error, status and the manual no longer promise that it has none. Voiding such attempts with a record at the command's end would also void a large model's rollback that only needs over 20 s, so that was not built.
+**A bug of that fix.** The error first said "this attempt had no effect". Another independent tester (a model) paused the second domain instead of killing it. One attempt waited in that node's socket, and [took effect](paused-node-executes-failed-rollback.md) 90 s later, as in 0.4.0. The error, status and the manual no longer promise that it has none. Voiding such attempts with a record at the command's end would also void a large model's rollback that only needs over 20 s, so that was not built.
 
 **Why the rollback still waits.** Guarantee 18 does not force it, since it covers only confirmed commands. Guarantee 7 does. A rollback stores its weights again, because pruning and archiving delete the original, and its record names that copy. Once the other domain returns, it has the record at once, but the weights only after a repair. Losing the first domain in between would leave a ledger whose served and training weights have no copy. Accepting data in one domain is the decision that `declare-lost` leaves to the operator. An abort stores nothing, so it needs no such wait.
 

@@ -8,7 +8,7 @@
 
 **Fix** (format 5). Every label with 12 uploading devices in the census's panel counts, during and between trials. It has departed if the other devices' contacts since its last one are too many for the rate of its latest 12. Four of its devices must also be overdue, since one of many regions is always between two batches.
 
-**Limit.** The panel samples 2,000 to 4,096 devices of a large fleet, so a label needs about 0.5% of it.
+**Limit.** The panel samples 2,000 to 4,096 devices of a large fleet, so a label needs about 0.5% of it. `test_departure_of_a_label_with_few_devices_shows` is an expected failure with 11 devices.
 
 **Regression,** found by another tester (a model). With 30 sites that each go offline for two hours a day, the holds of an hour formed a chain, and nothing was served. My first bound, one hour from a series' start, let a harmless label's outage remove the next region's hold, which that tester showed too. Small labels now share a budget of two hours, which refills at a seventh of the time without a hold.
 

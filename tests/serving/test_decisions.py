@@ -62,7 +62,7 @@ def test_gain_on_slow_devices_alone_is_served():
     assert GateDriver(FAST_AND_SLOW, get_loss).run_trial().reason == "accepted"
 
 
-def test_improving_slow_devices_delay_a_version_by_one_report_and_stop_a_regression():
+def test_improving_slow_devices_delay_a_version_by_two_reports_and_stop_a_regression():
     def get_loss(validator, version):
         is_regressing = validator.latency_seconds > 100 and version > 60
         return 0.9 ** (120 - version if is_regressing else version)
