@@ -2,6 +2,19 @@
 
 The testers were models that had not written the code, with their own recorders and checkers. Each had three to five cores of one shared machine. Unless they name another, these runs used commit b827911e, so they precede the fixes of their finds. No run lost an acknowledged update, gave a wrong receipt or failed a replay.
 
+## Recorded histories on the last sources
+
+Each had retries, duplicates, resumed and invalid uploads, and random commands of up to three operators. Erased and pruned histories got only the checks of answers.
+
+| Commit | Histories | Faults | Acknowledged | Result |
+|---|---|---|---|---|
+| **74c24179, the final source** | Four: three domains with stages (twice), two domains, erasure with an archive | 37 | 8,979 | All passed, with unchanged checks |
+| e3f946a0, two lines earlier | Thirteen: also embedded, capped links, full disks, a data cap, a recovery, and three rolling upgrades from 0.4.0 | 140 | 34,016 | Eight passed. The three upgrades **failed,** only at format 4 and through bugs of 0.4.0. Two **failed** rules of the checker that the manual contradicts, and passed once the tester had loosened those |
+| c96bd53d, eb93980a | Three, with erasure | | | Two passed. One failed a check that took pruning for erasure |
+| 209b77d1 | Twenty, with clock jumps, full disks and overload | | | Guarantee 5 **failed** in two, with 21.8 s on 20 Mbit/s and 27.3 s with a million values. The latter led to [a node fencing its own write](bugs/erasure-fences-own-write.md). Two more showed [a slow leader's link](bugs/slow-leader-link.md) and [`node replace`](bugs/replace-fails-across-file-systems.md). Four passed only with corrected checks, one had a false alarm, and two had errors of the harness |
+
+None checked guarantees 17, 23, 26 or 45, power loss, S3 or the C client; the [fault suite](fault-runs-0.5.0.md) has its own checks. **Every tester still found a new bug or an error in the manual,** the last one [in the last commit](bugs/frequent-devices-fill-a-stage.md).
+
 ## Recorded histories under overload
 
 Each had two operators, true losses, mass reconnections and a deadline of 19 s.

@@ -14,6 +14,7 @@ from tests.support.detection import DetectorDriver
 from tests.support.expected_failures import convert_setup_errors, expect_failure
 from tests.support.rollout import change_channels, change_settings, store_labels
 from tests.support.stages import (
+    NORTH,
     SOUTH,
     STAGE_SECONDS,
     apply_due_record,
@@ -21,6 +22,7 @@ from tests.support.stages import (
     collect_losses,
     collect_reports,
     create_fleet,
+    request_validations,
 )
 from tests.support.validation import GateDriver, Validator, create_validators
 
@@ -157,4 +159,29 @@ def test_raised_budget_ends_the_wait_of_a_stage(initial_budget):
         assert len(collect_reports(coordinator, lambda _: 0.9)) >= 32
         change_settings(coordinator, "validation.max_reports_per_hour=3000")
         action = apply_due_record(coordinator, 10 * STAGE_SECONDS)
+    assert action == "promote"
+
+
+@pytest.mark.parametrize(
+    "budget", [3000, expect_failure(20, reason="each repeated request restarts the stage's time")]
+)
+def test_silent_devices_do_not_keep_a_stage_open(budget):
+    """Two thirds of the devices never report. All check in once per interval."""
+    interval_seconds, silent_ids = 6 * 3600, set(NORTH[200:])
+    with convert_setup_errors():
+        coordinator = create_fleet(
+            f"validation.max_reports_per_hour={budget}", f"rollout.stage_seconds={interval_seconds}"
+        )
+        change_channels(coordinator, "promote")
+        now_seconds, action = coordinator.get_time(), None
+        coordinator.get_time = lambda: now_seconds
+        for _ in range(60):
+            for device_id, number in request_validations(coordinator, NORTH):
+                if device_id not in silent_ids:
+                    report = build_report(coordinator, device_id, number, (1.0, 0.9))
+                    assert coordinator.apply_record(report)
+            now_seconds += interval_seconds
+            if action := apply_due_record(coordinator):
+                break
+        assert action or coordinator.state.metadata.channels.release.trial.is_worse is False
     assert action == "promote"
