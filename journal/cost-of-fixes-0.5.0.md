@@ -136,7 +136,11 @@ The first six tasks are `python -m benchmarks.policy scale_unseen --seed-count 2
 | `load_autoencoder` | Losses | 3.43, 3.22 | 3.24, 2.98 | 1.00, 1.00 | 1.00, 1.00 |
 | **Geometric mean** | | **4.21** | **3.97** | | |
 
-**The four tasks hid most of the cost.** The fixes were priced on them, where they cost 6%; on the six they cost 36%. On another machine, the four gave 3.72 with 209b77d1, and `theft` 2.35 with seed 1. Which fix costs what was not examined, so that nothing is tuned on the six. Three of them also served to [measure outages](served-model-limits.md) and [stalls](withheld-model-limits.md) under other conditions.
+**The four tasks hid most of the cost.** The fixes were priced on them, where they cost 6%; on the six they cost 36%. Which fix costs what was not examined, so that nothing is tuned on the six. Three of them also served to [measure outages](served-model-limits.md) and [stalls](withheld-model-limits.md) under other conditions.
+
+A second series ran 209b77d1 and the release's code, 74c24179. **The latter repeated every cell of 0cce32a2,** and so did its runs with faulty firmware below. The cost precedes the last fixes: 209b77d1 gave 1.69 on the six and 4.16 on the four, and the same rise of 24%. It differed only where devices validate: `theft` 1.97, 2.40; `appliance_disaggregation` 9.41, 12.31; `keyword_spotting` 2.09, 2.07. On another machine, that commit gave 3.72 on the four, and 2.35 for `theft` with seed 1.
+
+In that series, `development --reporting loss --seed-count 1` gave both commits 0.88 on the 21 small cold cases, and 0.67 on the 14 pretrained ones. 0.4.0's published 0.88 and 0.61 were not repeated.
 
 ### The gate
 
@@ -160,9 +164,11 @@ The rise of 24% was `dynamics-3` with seed 21, where a seventh of the devices re
 
 These ran on one shared core with `python -m benchmarks.scheduling.month`. 0.4.0's are the [published runs](meter-bytes.md#the-budget), and were not repeated. The drift adds two hours on days 7, 14, 21 and 28; the days of 0.4.0's were not recorded.
 
-| Mean MB; busiest meter; final loss | 0.4.0 | 209b77d1 |
-|---|---|---|
-| 6,000 meters | 5.05; 9.6; 0.00185 | 5.68; 10.5; 0.00188 |
-| `seed=1` | 5.70; 11.4; 0.00181 | 5.03; 9.5; 0.00185 |
-| A weekly drift | 6.86; 11.8; 0.00282 | 7.97; 14.1; 0.00243 |
-| `--device-count 18000` | 5.30; 10.4; 0.00177 | 5.33; 10.4; 0.00182 |
+| Mean MB; busiest meter; final loss | 0.4.0 | 209b77d1 | e3f946a0 |
+|---|---|---|---|
+| 6,000 meters | 5.05; 9.6; 0.00185 | 5.68; 10.5; 0.00188 | 4.74; 9.4; 0.00183 |
+| `seed=1` | 5.70; 11.4; 0.00181 | 5.03; 9.5; 0.00185 | 5.92; 11.4; 0.00181 |
+| A weekly drift | 6.86; 11.8; 0.00282 | 7.97; 14.1; 0.00243 | 7.10; 12.6; 0.00269 |
+| `--device-count 18000` | 5.30; 10.4; 0.00177 | 5.33; 10.4; 0.00182 | Stopped for time |
+
+The seeds differ as much as the commits, so the manual gives the range of both columns. Both runs with a drift used more than that of 0.4.0. Without a drift, the served version stayed the same for up to 6 to 13 days of a run.
