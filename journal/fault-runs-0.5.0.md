@@ -2,7 +2,20 @@
 
 Every run of the suite's maintainer (a model) is listed. All had seed 1, on a virtual machine whose other cores and disk were busy. No check found a lost or changed acknowledged update.
 
-## The whole suite
+## The whole suite on the final source
+
+On `74c24179`, each scenario of `make fault-test` ran once, with seed 1 and cores of its own, on 24 cores in all. **71 of 72 passed,** in 42 minutes, with 582 faults and 1,471,830 acknowledged updates.
+
+`lost_validations` **failed** its own minimum: 30 trials began after a lost request, and it needs 33. Every guarantee held, and the longest wait for a new trial was 9.1 s. It had three cores, 20% idle. Earlier releases [met that minimum narrowly or missed it](fault-runs-0.4.0.md). Whether this release's longer trials cause it was not examined, and it was not repeated.
+
+| Earlier source | Passed | Failed |
+|---|---|---|
+| `ee225af3` | `administration.concurrent`, `training.validators` | |
+| `e3f946a0`, stopped for a fix of stages, with five scenarios in progress | `voters.with_operator`, `voters.restart`, `voters.one_old_disk`, `failover`, `failed_writes.embedded`, `embedded`, `successive_losses`, `overload` | `slow_nodes`: a p99 of 40 ms after 19 |
+
+Nothing that `slow_nodes` exercises changed before its pass, so [that bug](bugs/slow-node-doubles-the-tail.md) is open.
+
+## The first run of the whole suite
 
 **It did not run on one source.** `make fault-test` began on `b827911e` with eight cores and two scenarios at a time. It was stopped after the 47 scenarios that share cores, in 74 minutes, so that the others could run on the newest source. Fixes kept coming meanwhile.
 
@@ -54,7 +67,7 @@ A developer (a model) made these, with seed 1 and no steal time.
 
 ## The demos
 
-On `0c040966`, both demos ran from a wheel and from a `git+file://` URL, in fresh environments on three cores. Each took 58 to 69 s, and replayed every version.
+On `0c040966` and on `74c24179`, both demos ran from a wheel and from a `git+file://` URL, in fresh environments on three cores. Each took 58 to 69 s, and replayed every version.
 
 ## Runs without a verdict
 

@@ -57,6 +57,19 @@ Five recorded rolling upgrades had about 57 faults and restarts. Old and new nod
 
 ## Earlier testers' scripts
 
+**On the final source, 228 of all 234 passed their first run.** Five of the others had too few cores, since five scripts shared three, or one had a single core. Each of those ran once more, on idle cores.
+
+| Script | First run | Second run |
+|---|---|---|
+| A mass reconnection | **Failed** on eight cores of its own: 79.5% of the capacity, against 80% | None |
+| The deadline with a large model | Failed: 46 of 67 updates were late | Passed, with at most 11.7 s |
+| 96 nodes | Failed: not ready within 150 s | Passed |
+| A slow node | Failed: a p99 of 7.1 s, and timeouts | Passed |
+| A tenfold burst | A timeout in the harness | Passed |
+| The audit of a removal | No verdict: `node remove`, right after `node add`, was refused because a node had not stored that change | Passed |
+
+The check of M2 and M3 on six simulated tasks passed all 18 runs. Before that source, 37 scripts on releases and validation passed on b34d6cc4, and seven on clients on e3f946a0.
+
 | Scripts | Commit | Result |
 |---|---|---|
 | 118 for the bugs of releases 0.2.0 and 0.3.0, without those of the served model | a7f2dcd9 | 117 passed. One could not install its Python in a namespace without a network, and passed outside |

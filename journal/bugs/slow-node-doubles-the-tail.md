@@ -9,6 +9,7 @@ The other nodes' p99 in ms, before and during each fault, without steal time:
 | Five cores, beside runs of `overload` on the same disk | 31 to 37; 24 to **104** | 24 to 35; 27 to **60** | Failed |
 | Four cores, with a stall detector, for two faults | 103 to 75 | 48 to 51 | Passed |
 | Six cores, as the scenario asks | 23 to 32; 22 to 34 | 21 to 30; 21 to 41 | Passed, by 3% in the last fault |
+| Six cores, in the release check, twice | | 19 to **40** in the first run | Failed, then passed |
 
 **Causes.**
 
